@@ -5,8 +5,10 @@ import secrets
 import time
 from collections.abc import Callable
 from concurrent.futures import Executor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from http.client import HTTPException
 from pathlib import Path
 
 from ci_tester import Tester, print_event
@@ -52,7 +54,10 @@ class Branch:
         """Returns the id of the landing."""
         body = json.dumps({"branch": self.name, "source": source_id}).encode()
         request = partial(self.client.request_json, "POST", "/v1/landings", body)
-        return str(repeat_until_final(request)["id"])
+        while True:
+            # A long pause uses up the client's attempts, and the last may be at a stopped hub.
+            with suppress(OSError, HTTPException):
+                return str(repeat_until_final(request)["id"])
 
 
 @dataclass

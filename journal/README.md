@@ -32,6 +32,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [explicit-bootstrap](design/explicit-bootstrap.md) | Only a signed command starts a group |
 | [failing-calls](design/failing-calls.md) | Failing each system call in turn |
 | [failover](design/failover.md) | Leaving a bad hub within a second |
+| [listing-tasks](design/listing-tasks.md) | The open tasks that change a path |
 | [overload](design/overload.md) | A shortage of CPU costs throughput in proportion |
 | [leader-placement](design/leader-placement.md) | The leadership moves to a voter with better links |
 | [concurrent-position](design/concurrent-position.md) | The position file is synced while the log is |
@@ -91,6 +92,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [ordered-cancellation](design/ordered-cancellation.md) | The cancellation of a fork is an entry in the tip log |
 | [own-writes](design/own-writes.md) | Storing a leaf's own writes once |
 | [parallel-verification](design/parallel-verification.md) | Verifying a feed on several cores |
+| [passed-tips](design/passed-tips.md) | `main@passed`, pauses and stack checks as further records of the tip log |
 | [prior-art](design/prior-art.md) | What weir takes from Fossil, git, Mercurial and Mononoke |
 | [private-commits](design/private-commits.md) | A command refuses while git's HEAD has work or a position that weir lacks |
 | [protocol-2](design/protocol-2.md) | Protocol 2 |
@@ -100,8 +102,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [sandbox-boundary](design/sandbox-boundary.md) | Two views of a sandbox's tree, and threads that the kernel confines |
 | [tree-identities](design/tree-identities.md) | An outbox and connections for each tree's token |
 | [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
-| [passed-tips](design/passed-tips.md) | `main@passed`, pauses and stack checks as further records of the tip log |
 | [renames](design/renames.md) | Choosing among renames |
+| [repairing-main](design/repairing-main.md) | Finding and reverting the landings that break `main` |
 | [replication-design](design/replication-design.md) | How hubs replicate and acknowledge |
 | [resets-by-content](design/resets-by-content.md) | After a reset or during a merge, the state decides, and not who made it |
 | [restarted-voters](design/restarted-voters.md) | What a voter may do after a restart |

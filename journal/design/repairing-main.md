@@ -27,8 +27,9 @@ The runner pauses the branch only when the first revert is not enough. Pausing a
 | The same | 16 | 17, 36, 36, **70**, 49 | 28 |
 | `tar` extracts the files, in place of Python's `tarfile` | 8 | 16, 33, 32, 17, 17 | 17 |
 | The same | 16 | 16, 27, 27, 17, 17 | 11 |
+| The same with another seed, while the leader is killed five times and restarted after 6 s | 16 | 17, 40, 39, 52, 32 | 18 |
 
-No task got a failing tree in any run, and only the later half of each pair was reverted.
+No task got a failing tree in any run, and only the later half of each pair was reverted. Two earlier runs with those kills ended in errors of the Python client, which are fixed: threads that shared it kept returning to the dead hub, and a pause used up a landing's attempts.
 
 The wrong guess was that the number of rounds was the bottleneck, which the second and third rows address. Twice the jobs then made it slower, which showed that a round was: threads that extract with `tarfile` take turns. A slow repair also
 feeds the next, since the landings that wait through a pause arrive at once, and the next search covers all of them.
@@ -40,5 +41,7 @@ feeds the next, since the landings that wait through a pause arrive at once, and
 | One commit for each, as git makes | Each costs a checkout and a flush: 59 took 21 s. The commits between are permanent |
 | Stop at the first conflict, with markers | The later reverts need a state that `commit` resumes, as git's sequencer has. Not built |
 | **All or none, in memory** | Chosen. Each step is an unstored manifest, so the existing revert and its rules for submodules apply. The error names the commit to revert alone |
+
+In a tree of 63,000 files, 59 landings that each added a file took 27 ms on a full leaf, and 181 ms on a scoped leaf that had to fetch them, in one run each.
 
 The commits are sorted by ancestry, whatever the order of the arguments. Retrying the ones that conflict is not enough: reverting a file's addition and then its deletion is clean at each step, and restores the file.
