@@ -21,6 +21,7 @@ mod index_state;
 mod index_update;
 mod links;
 mod migration;
+mod monitor;
 mod objects;
 mod pack;
 mod pack_set;
@@ -54,6 +55,8 @@ pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, Tr
 pub use self::plan::{is_fork_point, is_landed};
 pub use self::prune::PackMaintenance;
 pub use self::shared::{NewSharedPack, PackFollower, SharedPacks};
+pub use self::shared::{LinkMethod, NewSharedPack, PackFollower, SharedPacks};
+pub use self::monitor::MonitorSnapshot;
 pub use self::state::{GitState, GitSubmoduleChange, HiddenKind, StateUse};
 pub use self::submodules::SubmoduleChange;
 

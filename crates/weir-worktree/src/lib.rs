@@ -34,6 +34,7 @@ mod index;
 mod journal;
 mod links;
 mod maintenance;
+mod monitor;
 pub mod mount;
 mod open_tree;
 mod removal;

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
 use weir_format::{Id, Reference, validate_path};
+use weir_gitdir::MonitorSnapshot;
 use weir_history::{Change, Conflict, PickDirection};
 use weir_os::files::allow_absence;
 
@@ -16,6 +17,7 @@ use crate::error::IoContext;
 use crate::flush::{FlushJob, FlushPriority};
 use crate::journal::{Journal, Phase};
 use crate::maintenance::{Schedule, log_failure, run_maintenance};
+use crate::monitor::{MonitorServer, take_snapshot};
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::state_directory::STATE_DIRECTORY;
@@ -44,6 +46,7 @@ pub struct Options {
 pub struct WorkingTree {
     shared: Arc<Shared>,
     maintenance_thread: Option<JoinHandle<()>>,
+    monitor_server: Option<MonitorServer>,
 }
 
 pub(crate) struct Shared {
@@ -138,9 +141,15 @@ impl WorkingTree {
                 .spawn(move || run_maintenance(&shared));
             maintenance_thread = Some(thread.at_path("start a thread for", root)?);
         }
+        let monitor_server = (options.background && !options.is_read_only)
+            .then(|| MonitorServer::start(root, Arc::clone(&shared)))
+            .transpose()
+            .inspect_err(|error| tracing::info!(%error, "git examines every file of the tree"))
+            .unwrap_or_default();
         Ok(Self {
             shared,
             maintenance_thread,
+            monitor_server,
         })
     }
 
@@ -163,6 +172,18 @@ impl WorkingTree {
     /// Returns what is checked out and how the files differ from it.
     pub fn get_status(&self, context: TreeContext<'_>) -> Result<Status> {
         self.run_command(context, |tree| commands::get_status(tree, context))
+    }
+
+    /// As [`Self::get_status`], with the start of what git's fsmonitor hook reports, if this handle answers it.
+    pub fn get_monitored_status(
+        &self,
+        context: TreeContext<'_>,
+    ) -> Result<(Status, Option<MonitorSnapshot>)> {
+        self.run_command(context, |tree| {
+            let status = commands::get_status(tree, context)?;
+            let server = self.monitor_server.as_ref();
+            Ok((status, server.and_then(|_| take_snapshot(tree))))
+        })
     }
 
     /// Returns the changes in `paths`, or in the whole tree if there are none, with the ids that a commit would
@@ -441,6 +462,7 @@ impl WorkingTree {
 impl Drop for WorkingTree {
     fn drop(&mut self) {
         self.shared.schedule.lock().is_stopping = true;
+        self.monitor_server = None;
         if let Some(thread) = self.maintenance_thread.take() {
             self.shared.waiting_count.fetch_add(1, Ordering::Relaxed);
             self.shared.schedule_changed.notify_one();

@@ -25,11 +25,13 @@ const PRIVATE_SECTIONS: [&str; 6] = [
     "remote",
     "submodule",
 ];
-const INHERITED_CORE_KEYS: [&str; 5] = [
+const INHERITED_CORE_KEYS: [&str; 7] = [
     "core.attributesfile",
     "core.excludesfile",
+    "core.fsmonitor",
     "core.hookspath",
     "core.ignorecase",
+    "core.untrackedcache",
     "core.whitespace",
 ];
 
@@ -131,6 +133,9 @@ fn copy_settings(source: &Path, target: &Path) -> io::Result<()> {
     let old_entries = read_entries(target)?;
     let mut config = gix_config::File::default();
     for mut entry in read_entries(source)? {
+        if entry.includes_monitor_settings() {
+            continue;
+        }
         if entry.is_include()
             && let Some(path) = entry.expand_path().filter(|path| path.is_relative())
         {

@@ -17,6 +17,7 @@ use weir_os::threads::{ThreadCount, map_parallel};
 pub(crate) use self::cursor::{DirectoryCursor, Lookup, list_directory, open_directory};
 pub(crate) use self::file_system::{FileSystem, is_mount_point};
 use self::mount_points::MountPointCache;
+pub(crate) use self::mount_points::{has_mount_table_changed, select_mount_points};
 pub(crate) use self::page_cache::{
     CacheIdentity, CacheState, evict_pages, is_page_cached, mark_pages_dirty, read_superblock_id,
     write_back_pages,

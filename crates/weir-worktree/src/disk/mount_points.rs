@@ -28,7 +28,7 @@ impl Disk {
     /// Returns the mount points below the root, except those in `.weir` and `.git`. Another mount may hide one.
     pub(crate) fn list_mount_points(&self) -> Result<Scope> {
         let mut cached_table = self.mount_point_cache.0.lock();
-        if cached_table.as_ref().is_some_and(|file| !has_changed(file)) {
+        if cached_table.as_ref().is_some_and(|file| !has_mount_table_changed(file)) {
             return Ok(Scope::default());
         }
         // No process works in the daemon's view of a sandboxed tree. The mounts of its clients come with their requests.
@@ -50,19 +50,24 @@ impl Disk {
     fn read_mount_points(&self, table_file: &mut File) -> io::Result<Scope> {
         let mut text = Vec::new();
         table_file.read_to_end(&mut text)?;
-        let table = MountTable::parse(&text).ok_or(io::ErrorKind::InvalidData)?;
         let root_path = fs::read_link(format!("/proc/thread-self/fd/{}", self.root.as_raw_fd()))?;
-        let paths = table
-            .iterate_mount_points(&root_path)
-            .map(|path| path.as_os_str().as_encoded_bytes().to_vec());
-        Ok(paths
-            .filter(|path| !path.is_empty() && !path.split(|&byte| byte == b'/').any(is_reserved))
-            .collect())
+        select_mount_points(&text, &root_path)
     }
 }
 
+/// Returns the mount points of the table `text` below `root_path`, except those in `.weir` and `.git`.
+pub(crate) fn select_mount_points(text: &[u8], root_path: &Path) -> io::Result<Scope> {
+    let table = MountTable::parse(text).ok_or(io::ErrorKind::InvalidData)?;
+    let paths = table
+        .iterate_mount_points(root_path)
+        .map(|path| path.as_os_str().as_encoded_bytes().to_vec());
+    Ok(paths
+        .filter(|path| !path.is_empty() && !path.split(|&byte| byte == b'/').any(is_reserved))
+        .collect())
+}
+
 /// Whether anything was mounted or unmounted since `table_file` was opened, or since the last call.
-fn has_changed(table_file: &File) -> bool {
+pub(crate) fn has_mount_table_changed(table_file: &File) -> bool {
     let mut descriptors = [PollFd::new(table_file, PollFlags::PRI)];
     poll(&mut descriptors, Some(&Timespec::default())) != Ok(0)
 }

@@ -1,6 +1,6 @@
 //! A working tree's connection to the server of its mount, and what it knows of the edits there.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use weir_format::FileState;
-use weir_format::path::to_prefix;
+use weir_format::path::{is_reserved, to_prefix};
 use weir_os::unix_socket::connect_unix_socket;
 
 use super::protocol::{Channel, ControlReply, ControlRequest, Listing};
@@ -19,7 +19,7 @@ use crate::Result;
 use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::index::Index;
-use crate::scan::{Backlog, ChangeDetector, ScanResult, Scanner, Scope};
+use crate::scan::{Backlog, ChangeDetector, ChangeLog, ScanResult, Scanner, Scope};
 
 pub(super) struct ServerConnection {
     channel: Mutex<Channel>,
@@ -27,6 +27,7 @@ pub(super) struct ServerConnection {
     pub version: u32,
     /// Outside this scope the mount equals the index, apart from changes that the server has yet to report.
     dirty_paths: Mutex<Scope>,
+    change_log: Mutex<ChangeLog>,
 }
 
 impl ServerConnection {
@@ -36,6 +37,7 @@ impl ServerConnection {
             channel: Mutex::new(Channel::new(stream)),
             version: 0,
             dirty_paths: Mutex::new(Scope::all()),
+            change_log: Mutex::default(),
         })
     }
 
@@ -71,11 +73,31 @@ impl ServerConnection {
     /// another mount covers, since the server learns of no edit there.
     pub(super) fn list_dirty_paths(&self, disk: &Disk, index: &Index) -> Result<Scope> {
         self.refresh_dirty_paths(index, false)?;
+        self.list_known_dirty_paths(disk)
+    }
+
+    /// As [`Self::list_dirty_paths`], without a request. The change log takes them as unobserved.
+    fn list_known_dirty_paths(&self, disk: &Disk) -> Result<Scope> {
         let mut dirty_paths = self.dirty_paths.lock().clone();
-        for path in disk.list_mount_points()?.iterate_paths() {
-            dirty_paths.insert(path);
-        }
+        dirty_paths.extend(disk.list_mount_points()?.iterate_paths());
+        let paths = dirty_paths.iterate_roots().filter(|path| !is_reserved(path));
+        self.change_log
+            .lock()
+            .replace_unobserved_paths(&Scope::all(), paths.map(<[u8]>::to_vec).collect());
         Ok(dirty_paths)
+    }
+
+    /// Returns the answer to [`ControlRequest::ListFiles`], whose roots include what has changed since the last one.
+    fn list_files(&self, paths: Vec<Bytes>, opaque_paths: BTreeSet<Bytes>) -> Result<Listing> {
+        let listing: Listing = self.send_request(&ControlRequest::ListFiles {
+            paths,
+            opaque_paths,
+        })?;
+        let mut change_log = self.change_log.lock();
+        for root in listing.roots.iter().filter(|root| !is_reserved(root)) {
+            change_log.record_change(root);
+        }
+        Ok(listing)
     }
 
     /// Returns the stored files that `index` does not list at their paths.
@@ -98,10 +120,7 @@ impl ServerConnection {
         let is_opaque =
             |path: &&Bytes| !enters_untracked && !path.is_empty() && !index.is_tracked(path);
         let opaque_paths = paths.iter().filter(is_opaque).cloned().collect();
-        let listing: Listing = self.send_request(&ControlRequest::ListFiles {
-            paths,
-            opaque_paths,
-        })?;
+        let listing = self.list_files(paths, opaque_paths)?;
 
         *dirty_paths = Scope::default();
         let mut stored_files = Vec::new();
@@ -145,6 +164,27 @@ impl ChangeDetector for Arc<ServerConnection> {
     }
 
     fn drain_events(&mut self) {}
+
+    fn get_change_log(&self) -> Option<&Mutex<ChangeLog>> {
+        Some(&self.change_log)
+    }
+
+    /// It asks for no dirty path, since the answer would not tell whether that has changed again.
+    fn update_change_log(&mut self, scanner: Scanner<'_>) -> Result<()> {
+        let listing = self.list_files(Vec::new(), BTreeSet::new())?;
+        let mut dirty_paths = self.dirty_paths.lock();
+        for root in &listing.roots {
+            if !dirty_paths.contains(root) {
+                dirty_paths.insert(root);
+            }
+        }
+        let is_unknown = dirty_paths.is_all();
+        drop(dirty_paths);
+        if is_unknown {
+            self.refresh_dirty_paths(scanner.index, false)?;
+        }
+        self.list_known_dirty_paths(scanner.disk).map(drop)
+    }
 
     fn get_backlog(&self) -> Backlog {
         Backlog::Unsupported

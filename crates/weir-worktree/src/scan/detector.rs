@@ -3,8 +3,10 @@
 use std::any::Any;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use super::watcher::Watcher;
-use super::{ScanResult, Scanner, Scope};
+use super::{ChangeLog, ScanResult, Scanner, Scope};
 use crate::Result;
 use crate::system::System;
 
@@ -22,6 +24,16 @@ pub(crate) trait ChangeDetector: Any + Send + Sync {
 
     /// Takes note of the changes so far. A command that writes many files calls this in between.
     fn drain_events(&mut self);
+
+    /// Returns the log of changes, unless the detector misses some. It is as old as the last scan.
+    fn get_change_log(&self) -> Option<&Mutex<ChangeLog>> {
+        None
+    }
+
+    /// Brings [`Self::get_change_log`] up to date.
+    fn update_change_log(&mut self, _scanner: Scanner<'_>) -> Result<()> {
+        Ok(())
+    }
 
     /// Returns whether [`Self::refresh`] has anything to do.
     fn get_backlog(&self) -> Backlog;

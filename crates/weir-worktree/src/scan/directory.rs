@@ -183,14 +183,19 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
         name: &[u8],
         file_type: FileType,
     ) -> Result<()> {
-        if is_reserved(name) {
+        if is_reserved(name) && self.prefix.is_empty() {
             return Ok(());
         }
         let path = [self.prefix, name].concat();
+        if is_reserved(name) {
+            self.record_untracked(&path);
+            return Ok(());
+        }
         if file_type == FileType::Directory {
             return self.examine_subdirectory(&path);
         }
         if file_type != FileType::Unknown && self.check_is_ignored(&path, false)? {
+            self.record_untracked(&path);
             return Ok(());
         }
         let Some(stat) = self.stat_name(directory, name)? else {
@@ -199,6 +204,7 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
         if stat.is_directory() {
             return self.examine_subdirectory(&path);
         }
+        self.record_untracked(&path);
         if stat.get_mode().is_some()
             && (file_type != FileType::Unknown || !self.check_is_ignored(&path, false)?)
         {
@@ -215,12 +221,21 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
         let is_needed = match self.index.iterate_directories(&prefix).next() {
             // A directory that directly holds tracked files was in the first wave.
             Some(first_tracked_prefix) => first_tracked_prefix != prefix,
-            None => !self.check_is_ignored(path, true)?,
+            None => {
+                self.record_untracked(path);
+                !self.check_is_ignored(path, true)?
+            }
         };
         if is_needed {
             self.result.subdirectory_prefixes.push(prefix);
         }
         Ok(())
+    }
+
+    fn record_untracked(&mut self, path: &[u8]) {
+        if let Purpose::FindCandidatesAndWatch(_) = self.purpose {
+            self.result.untracked_paths.push(path.to_vec());
+        }
     }
 
     fn check_is_ignored(&mut self, path: &[u8], is_directory: bool) -> Result<bool> {

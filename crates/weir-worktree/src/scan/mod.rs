@@ -4,6 +4,7 @@
 //! [`Scope`]. The scan runs in waves: the first takes every tracked directory from the index, and each later one the
 //! untracked directories that the previous one found.
 
+mod change_log;
 mod detector;
 mod directory;
 mod exceptions;
@@ -22,6 +23,7 @@ use std::collections::BTreeMap;
 use weir_format::path::{split_path, to_path, to_prefix};
 use weir_os::threads::map_parallel;
 
+pub(crate) use self::change_log::{ChangeLog, LogPosition};
 pub(crate) use self::detector::{Backlog, ChangeDetector, create_change_detector};
 use self::directory::DirectoryScan;
 pub(crate) use self::exceptions::{Exception, IgnoreExceptions};
@@ -84,6 +86,8 @@ pub(crate) struct ScanResult {
     /// The untracked directories that this process may not read.
     pub unreadable_paths: Vec<Vec<u8>>,
     ignored_entries: Vec<IgnoredEntry>,
+    /// Every untracked name, of any type and ignored or not. Only a scan that watches lists them.
+    untracked_paths: Vec<Vec<u8>>,
     /// With the prefix of their directory. Only a scan that watches lists them.
     unwatched_files: Vec<(Vec<u8>, UnwatchedFiles)>,
     ignore_files: Vec<(Vec<u8>, IgnoreFileVersion)>,
@@ -242,6 +246,7 @@ impl<'root> Scanner<'root> {
             result.candidates.extend(task_result.candidates);
             result.unreadable_paths.extend(task_result.unreadable_paths);
             result.ignored_entries.extend(task_result.ignored_entries);
+            result.untracked_paths.extend(task_result.untracked_paths);
             result.unwatched_files.extend(task_result.unwatched_files);
             result.ignore_files.extend(task_result.ignore_files);
             prefixes.extend(task_result.subdirectory_prefixes);

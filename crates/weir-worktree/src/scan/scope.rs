@@ -81,6 +81,14 @@ impl Scope {
     }
 }
 
+impl<'a> Extend<&'a [u8]> for Scope {
+    fn extend<Paths: IntoIterator<Item = &'a [u8]>>(&mut self, paths: Paths) {
+        for path in paths {
+            self.insert(path);
+        }
+    }
+}
+
 impl FromIterator<Vec<u8>> for Scope {
     fn from_iter<Paths: IntoIterator<Item = Vec<u8>>>(paths: Paths) -> Self {
         Self(paths.into_iter().collect())

@@ -10,13 +10,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use weir_format::path::{split_path, to_path};
 
 use super::file_watches::WatchOutcome;
 use super::ignore::{IgnoreFileVersion, read_ignore_file};
 use super::notifier::Inotify;
 use super::watch_registry::WatchRegistry;
-use super::{Backlog, ChangeDetector, DIRECTORIES_PER_THREAD, Purpose, ScanResult, Scanner, Scope};
+use super::{Backlog, ChangeDetector, ChangeLog, DIRECTORIES_PER_THREAD, Purpose, ScanResult, Scanner, Scope};
 use crate::Result;
 use crate::disk::{DirectoryCursor, Disk, Fingerprint, Timestamp};
 use crate::system::System;
@@ -42,6 +43,8 @@ pub(crate) type UnwatchedFiles = BTreeMap<Box<[u8]>, UnwatchedFile>;
 pub(crate) struct Watcher {
     watches: Option<WatchRegistry>,
     uses_fanotify: bool,
+    /// Whether a scan has added the watches of the directories.
+    has_scanned: bool,
     /// Everything outside this scope matched the index when it was last examined, and has had no event since.
     dirty: Scope,
     /// By directory prefix.
@@ -57,6 +60,17 @@ impl ChangeDetector for Watcher {
         self.scan_dirty_paths(scanner)
     }
 
+    /// The caller may give a candidate a new fingerprint, after which no scan would find that it has changed.
+    fn scan_scope(&mut self, scanner: Scanner<'_>, scope: &Scope) -> Result<ScanResult> {
+        let result = scanner.scan(scope)?;
+        if let Some(watches) = &mut self.watches {
+            for candidate in &result.candidates {
+                watches.change_log.get_mut().record_change(&candidate.path);
+            }
+        }
+        Ok(result)
+    }
+
     fn mark_dirty(&mut self, path: &[u8]) {
         self.dirty.insert(path);
     }
@@ -65,6 +79,18 @@ impl ChangeDetector for Watcher {
     fn drain_events(&mut self) {
         if let Some(watches) = &mut self.watches {
             watches.read_events(&mut self.dirty);
+        }
+    }
+
+    fn get_change_log(&self) -> Option<&Mutex<ChangeLog>> {
+        let watches = self.watches.as_ref().filter(|_| self.has_scanned)?;
+        Some(&watches.change_log)
+    }
+
+    fn update_change_log(&mut self, scanner: Scanner<'_>) -> Result<()> {
+        match self.watches {
+            Some(_) => self.scan(scanner).map(drop),
+            None => Ok(()),
         }
     }
 
@@ -114,6 +140,7 @@ impl Watcher {
         Self {
             watches,
             uses_fanotify: false,
+            has_scanned: false,
             dirty: Scope::all(),
             unwatched_files: BTreeMap::new(),
             ignore_files: HashMap::new(),
@@ -141,6 +168,7 @@ impl Watcher {
         let Some(watches) = &mut self.watches else {
             return;
         };
+        watches.check_mounts(disk, &mut self.dirty);
         watches.read_events(&mut self.dirty);
         let mut cursor = disk.create_cursor();
         self.ignore_files.retain(|path, version| {
@@ -205,13 +233,21 @@ impl Watcher {
             };
             return Ok(result);
         }
-        if self.watches.is_some() {
-            self.dirty = result
-                .candidates
-                .iter()
-                .map(|candidate| candidate.path.clone())
-                .chain(result.unreadable_paths.iter().cloned())
-                .collect();
+        if let Some(watches) = &mut self.watches {
+            let candidate_paths = result.candidates.iter().map(|candidate| &candidate.path);
+            let dirty_paths = candidate_paths.chain(&result.unreadable_paths).cloned();
+            // A scan that a mount has interrupted may have seen that mount's files, even if it has gone again.
+            let mut new_dirty = Scope::from_iter(dirty_paths.clone());
+            if watches.check_mounts(scanner.disk, &mut new_dirty) {
+                new_dirty.extend(self.dirty.iterate_paths());
+            }
+            let change_log = watches.change_log.get_mut();
+            let unobserved_paths = dirty_paths.chain(result.untracked_paths.drain(..));
+            change_log.replace_unobserved_paths(&self.dirty, unobserved_paths.collect());
+            for path in watches.mount_points.iterate_paths() {
+                change_log.insert_unobserved_path(path);
+            }
+            (self.dirty, self.has_scanned) = (new_dirty, true);
             for (prefix, mut files) in result.unwatched_files.drain(..) {
                 self.unwatched_files
                     .entry(prefix)

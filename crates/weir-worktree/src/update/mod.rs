@@ -171,7 +171,7 @@ pub(crate) fn apply_update(
         for action in &plan.actions {
             context.check_is_shared(&action.path)?;
         }
-        check_is_uncovered(&disk, plan.actions.iter().map(|action| &*action.path))?;
+        check_is_uncovered(&disk, plan.iterate_paths())?;
         let mut prefetched = Vec::new();
         if plan.actions.len() <= MAX_SMALL_UPDATE_FILE_COUNT {
             prefetched = Writer::new(context, &disk).prefetch_content(&plan)?;
@@ -204,6 +204,13 @@ pub(crate) fn apply_update(
             })
     })?;
 
+    if let Some(change_log) = tree.detector.get_change_log() {
+        // After a move git gets a new index, with a new token.
+        match update.changes.is_empty() {
+            true => change_log.lock().record_changes(plan.iterate_paths()),
+            false => change_log.lock().forget_positions(),
+        }
+    }
     let planned = PlannedUpdate {
         update: &update,
         plan: &plan,

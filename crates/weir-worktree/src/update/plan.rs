@@ -129,6 +129,10 @@ impl<'a> Plan<'a> {
         below.any(|action| action.new.is_some())
     }
 
+    pub(crate) fn iterate_paths(&self) -> impl Iterator<Item = &[u8]> {
+        self.actions.iter().map(|action| &*action.path)
+    }
+
     pub(crate) fn find_action(&self, path: &[u8]) -> Option<&Action<'a>> {
         let index = self
             .actions

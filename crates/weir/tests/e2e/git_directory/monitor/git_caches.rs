@@ -21,7 +21,7 @@ fn new_file_is_listed_if_a_command_that_lists_none_follows_a_restart() {
             fixture.agent.kill_daemon();
             fixture.agent.write_file("a/b/new", "1\n");
             fixture.agent.write_file("top", command_line);
-            fixture.agent.run_json(&["status"]);
+            fixture.start_daemon();
             fixture.run_git(command_line);
             assert!(fixture.get_status().ends_with("?? a/b/new\n"));
             fs::remove_file(fixture.agent.directory.join("a/b/new")).unwrap();

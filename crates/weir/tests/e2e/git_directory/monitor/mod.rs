@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::support::{Agent, Cluster, CommandExt, Outcome, can_mount_trees};
+use crate::support::{Agent, Cluster, CommandExt, Outcome, can_mount_trees, wait_until};
 
 const FILE_PATHS: [&str; 6] = ["top", "a/x", "a/b/y", "a.c/z", "c/w", "untouched/file"];
 
@@ -130,11 +130,25 @@ impl Fixture {
         command.run().expect_success()
     }
 
-    /// Lets weir and git fill their caches, so that what follows tests those.
+    /// Starts a daemon unless one is running, and has it open the tree.
+    fn start_daemon(&self) {
+        self.agent.run_json(&["daemon", "start"]);
+        self.agent.run(&["status"]);
+    }
+
+    /// Returns once git trusts the hook for an unchanged file, so that what follows tests that.
     #[track_caller]
     fn wait_until_monitored(&self) {
-        self.agent.run_json(&["status"]);
-        self.get_status();
+        self.start_daemon();
+        wait_until("git trusts the hook", || {
+            self.get_status();
+            self.is_trusted("untouched/file")
+        });
+    }
+
+    /// Whether git takes the file at `path` as unchanged, without examining it.
+    fn is_trusted(&self, path: &str) -> bool {
+        self.run_git(&format!("ls-files -f {path}")) == format!("h {path}\n")
     }
 }
 

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Fixture, Variant, run_variants};
 
-const STEP_COUNT: usize = 250;
+const STEP_COUNT: usize = 300;
 const DIRECTORIES: [&str; 8] = ["a", "a/b", "a.c", "c", "d", "d/e", "d/e/f", "c/w"];
 const FILE_NAMES: [&str; 7] = ["x", "y", "w", "new", "k.o", "top", "b"];
 const IGNORE_RULES: [&str; 6] = ["*.o\n", "new\n", "d/\n", "e/\n*.o\n!k.o\n", "a/\n", ""];
@@ -85,6 +85,10 @@ fn run_sequence(variant: &Variant, seed: u64) {
             72..74 => {
                 fixture.agent.kill_daemon();
                 "kill the daemon".to_owned()
+            }
+            74..80 => {
+                fixture.start_daemon();
+                "start the daemon".to_owned()
             }
             _ => {
                 // This one does not write the index, so the next command gets the same token.

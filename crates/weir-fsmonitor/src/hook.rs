@@ -1,0 +1,121 @@
+//! Answers one query of git, in version 2 of the protocol in githooks(5).
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::{env, fs, io, sync, thread};
+
+use crate::index::CachedPaths;
+use crate::protocol::{REPLY_TIMEOUT, Reply, Request, SOCKET_NAME, encode_identity};
+
+/// git invalidates the listing of a directory only for a name in it, which need not exist.
+const CHILD_NAME: &[u8] = b"_";
+
+/// Prints a whole reply for git, or fails, after which git examines every file. git starts it in the tree's root.
+pub fn run_hook() -> ExitCode {
+    let arguments = Vec::from_iter(env::args_os().map(OsStringExt::into_vec));
+    let output = match &arguments[..] {
+        [_, version, token] if version == b"2" => build_output(token),
+        _ => None,
+    };
+    let mut stdout = io::stdout();
+    match output.map(|output| stdout.write_all(&output).and_then(|()| stdout.flush())) {
+        Some(Ok(())) => ExitCode::SUCCESS,
+        _ => ExitCode::FAILURE,
+    }
+}
+
+fn build_output(token: &[u8]) -> Option<Vec<u8>> {
+    // After a failure or the reply `/`, git would compare the times of directories in whole seconds, or save its
+    // untracked cache unchecked. So everything is named instead.
+    let reply = query_with_timeout(token.to_vec()).unwrap_or_else(|| Reply {
+        token: format!("unmonitored:{:x}", RandomState::new().hash_one(())).into_bytes(),
+        changed_paths: vec![Vec::new()],
+        unobserved_paths: Vec::new(),
+    });
+    let mut output = [&reply.token, &b"\0"[..]].concat();
+    if reply.changed_paths.is_empty() && reply.unobserved_paths.is_empty() {
+        return Some(output);
+    }
+    let index = fs::read(locate_index()).ok()?;
+    let cached_paths = CachedPaths::parse(&index)?;
+    // git makes up a token for an index without one. Any other difference means that the file has been replaced.
+    let is_whole_tree = reply.changed_paths.iter().any(Vec::is_empty);
+    if cached_paths.token.map_or(!is_whole_tree, |own| own != token) {
+        return None;
+    }
+    append_names(&mut output, &reply, &cached_paths);
+    Some(output)
+}
+
+fn locate_index() -> PathBuf {
+    let git_directory = env::var_os("GIT_DIR").unwrap_or(".git".into());
+    env::var_os("GIT_INDEX_FILE").map_or(Path::new(&git_directory).join("index"), PathBuf::from)
+}
+
+/// A socket's own timeouts would not bound the sum of the waits.
+fn query_with_timeout(token: Vec<u8>) -> Option<Reply> {
+    let (sender, receiver) = sync::mpsc::channel();
+    let query = move || sender.send(query_daemon(&token));
+    thread::Builder::new().spawn(query).ok()?;
+    Reply::decode(&receiver.recv_timeout(REPLY_TIMEOUT).ok()?.ok()?)
+}
+
+fn query_daemon(token: &[u8]) -> io::Result<Vec<u8>> {
+    let root = fs::metadata(".")?;
+    let request = Request {
+        token,
+        root_identity: &encode_identity(root.dev(), root.ino()),
+        root_path: &env::current_dir()?.into_os_string().into_vec(),
+        mount_table: &fs::read("/proc/self/mountinfo")?,
+    };
+    let mut stream = UnixStream::connect(Path::new(".weir").join(SOCKET_NAME))?;
+    stream.write_all(&request.encode())?;
+    stream.shutdown(Shutdown::Write)?;
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).map(|_| reply)
+}
+
+/// Appends the names that invalidate each entry and each listing in `cached_paths` that `reply` covers.
+fn append_names(output: &mut Vec<u8>, reply: &Reply, cached_paths: &CachedPaths<'_>) {
+    let mut append_name = |parts: [&[u8]; 2]| {
+        output.extend_from_slice(parts[0]);
+        output.extend_from_slice(parts[1]);
+        output.push(0);
+    };
+    let mut prefixes = BTreeSet::new();
+    for path in &reply.changed_paths {
+        prefixes.insert(&path[..0]);
+        let separator_indexes = (0..path.len()).filter(|&index| path[index] == b'/');
+        prefixes.extend(separator_indexes.map(|index| &path[..=index]));
+    }
+    for path in reply.changed_paths.iter().chain(&reply.unobserved_paths) {
+        let prefix = [path, &b"/"[..usize::from(!path.is_empty())]].concat();
+        if cached_paths.entry_paths.binary_search(&&path[..]).is_ok() {
+            append_name([path, b""]);
+        }
+        for entry_path in iterate_with_prefix(&cached_paths.entry_paths, &prefix) {
+            append_name([entry_path, b""]);
+        }
+        let directories = iterate_with_prefix(&cached_paths.directory_prefixes, &prefix);
+        prefixes.extend(directories.map(Vec::as_slice));
+    }
+    for prefix in prefixes {
+        append_name([prefix, CHILD_NAME]);
+    }
+}
+
+fn iterate_with_prefix<'a, T: AsRef<[u8]>>(
+    sorted_paths: &'a [T],
+    prefix: &[u8],
+) -> impl Iterator<Item = &'a T> {
+    let start = sorted_paths.partition_point(|path| path.as_ref() < prefix);
+    let paths = sorted_paths[start..].iter();
+    paths.take_while(move |path| path.as_ref().starts_with(prefix))
+}

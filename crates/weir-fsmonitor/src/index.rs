@@ -1,0 +1,117 @@
+//! Reads the paths of which git's index has cached anything, as gitformat-index(5) describes them.
+
+const HASH_BYTES: usize = 20;
+const STAT_BYTES: usize = 36;
+/// The stat data, the mode, the id and the flags.
+const ENTRY_HEADER_BYTES: usize = STAT_BYTES + 4 + HASH_BYTES + 2;
+const EXTENDED_FLAG: u16 = 0x4000;
+const PATH_LENGTH_MASK: u16 = 0xfff;
+
+/// What git trusts until the hook reports it.
+#[derive(Default)]
+pub(crate) struct CachedPaths<'a> {
+    /// Sorted.
+    pub entry_paths: Vec<&'a [u8]>,
+    /// The sorted prefixes of the directories in the untracked cache. That of the root is empty.
+    pub directory_prefixes: Vec<Vec<u8>>,
+    /// The token of the FSMN extension.
+    pub token: Option<&'a [u8]>,
+}
+
+impl<'a> CachedPaths<'a> {
+    /// Returns `None` unless `index` is a whole, unsplit index of version 2 or 3.
+    pub(crate) fn parse(index: &'a [u8]) -> Option<Self> {
+        let mut input = index.get(..index.len().checked_sub(HASH_BYTES)?)?;
+        if input.split_off(..4)? != b"DIRC" || !matches!(read_u32(&mut input)?, 2 | 3) {
+            return None;
+        }
+        let mut paths = Self::default();
+        for _ in 0..read_u32(&mut input)? {
+            paths.entry_paths.push(read_entry_path(&mut input)?);
+        }
+        while !input.is_empty() {
+            let signature = input.split_off(..4)?;
+            let length = read_u32(&mut input)?;
+            let mut body = input.split_off(..length)?;
+            match signature {
+                b"link" => return None,
+                b"UNTR" => paths.directory_prefixes = read_directories(body)?,
+                b"FSMN" if read_u32(&mut body)? == 2 => paths.token = Some(read_text(&mut body)?),
+                _ => {}
+            }
+        }
+        Some(paths)
+    }
+}
+
+fn read_entry_path<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let flags = u16::from_be_bytes(*input.get(..ENTRY_HEADER_BYTES)?.last_chunk()?);
+    let path_offset = ENTRY_HEADER_BYTES + if flags & EXTENDED_FLAG == 0 { 0 } else { 2 };
+    let mut rest = input.get(path_offset..)?;
+    let path = match flags & PATH_LENGTH_MASK {
+        PATH_LENGTH_MASK => read_text(&mut rest)?,
+        length => rest.get(..length.into())?,
+    };
+    input.split_off(..(path_offset + path.len() + 1).next_multiple_of(8))?;
+    Some(path)
+}
+
+/// Splits the body of an UNTR extension into the part that names the location, the flags and the global rules, and
+/// the part that lists the directories.
+pub fn split_untracked_header(body: &[u8]) -> Option<(&[u8], &[u8])> {
+    let mut input = body;
+    let location_length = read_varint(&mut input)?;
+    input.split_off(..location_length)?;
+    input.split_off(..2 * STAT_BYTES + 4 + 2 * HASH_BYTES)?;
+    read_text(&mut input)?;
+    Some(body.split_at(body.len() - input.len()))
+}
+
+fn read_directories(body: &[u8]) -> Option<Vec<Vec<u8>>> {
+    let (_, mut input) = split_untracked_header(body)?;
+    let mut prefixes: Vec<Vec<u8>> = Vec::new();
+    // For each open directory, its index in `prefixes` and how many of its subdirectories are yet to come.
+    let mut ancestors: Vec<(usize, usize)> = Vec::new();
+    for _ in 0..read_varint(&mut input)? {
+        let untracked_count = read_varint(&mut input)?;
+        let subdirectory_count = read_varint(&mut input)?;
+        let name = read_text(&mut input)?;
+        for _ in 0..untracked_count {
+            read_text(&mut input)?;
+        }
+        while ancestors.pop_if(|(_, count)| *count == 0).is_some() {}
+        prefixes.push(match ancestors.last_mut() {
+            Some((parent_index, count)) => {
+                *count -= 1;
+                [&prefixes[*parent_index], name, b"/"].concat()
+            }
+            None => Vec::new(),
+        });
+        ancestors.push((prefixes.len() - 1, subdirectory_count));
+    }
+    prefixes.sort();
+    Some(prefixes)
+}
+
+fn read_u32(input: &mut &[u8]) -> Option<usize> {
+    Some(u32::from_be_bytes(input.split_off(..4)?.try_into().ok()?) as usize)
+}
+
+/// Removes a text and its NUL byte from the front of `input`.
+fn read_text<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = input.iter().position(|&byte| byte == 0)?;
+    Some(&input.split_off(..=length)?[..length])
+}
+
+/// The encoding is that of a pack's offsets.
+fn read_varint(input: &mut &[u8]) -> Option<usize> {
+    let mut value = 0_usize;
+    loop {
+        let byte = *input.split_off_first()?;
+        value = value.checked_mul(128)? + usize::from(byte & 127);
+        if byte < 128 {
+            return Some(value);
+        }
+        value = value.checked_add(1)?;
+    }
+}
