@@ -46,10 +46,16 @@ pub(crate) fn check_is_unmasked<'a>(
     scanner: Scanner<'_>,
     paths: impl Iterator<Item = &'a [u8]>,
 ) -> Result<()> {
+    // Without `/proc`, any directory may be a mount point.
+    let mount_points = scanner.disk.list_mount_points().unwrap_or(Scope::all());
+    if mount_points.is_empty() {
+        return Ok(());
+    }
     let mut cursor = scanner.disk.create_cursor();
     let mut examined_directories = HashSet::new();
     for directory in paths.flat_map(iterate_ancestors) {
         if examined_directories.insert(directory)
+            && mount_points.contains(directory)
             && is_masked_directory(&mut cursor, scanner.index, directory)?
             && (scanner.index.is_tracked(directory) || is_in_memory(&mut cursor, directory)?)
         {

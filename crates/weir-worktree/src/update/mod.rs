@@ -97,11 +97,13 @@ impl Update<'_> {
                 path: &change.path,
                 new: change.new,
                 overwrite: self.overwrite,
+                is_referenced: self.new_manifest.is_none(),
             })
             .chain(self.overrides.iter().map(|(path, &(new, overwrite))| Step {
                 path,
                 new,
                 overwrite,
+                is_referenced: false,
             }))
             .collect();
         steps.sort_by_key(|step| step.path);

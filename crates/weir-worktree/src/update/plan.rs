@@ -33,6 +33,8 @@ pub(crate) struct Step<'a> {
     pub path: &'a [u8],
     pub new: Option<FileState>,
     pub overwrite: Overwrite,
+    /// Whether a visible manifest has `new`, which proves that its content has been stored.
+    pub is_referenced: bool,
 }
 
 /// What is on disk at a path.
@@ -172,18 +174,19 @@ pub(crate) struct Planner<'a> {
 
 impl Planner<'_> {
     /// Plans `steps`, which are in path order, or fails with every path at which uncommitted work is in the way.
-    /// It also fails if the repository lacks any content that the plan writes.
+    /// It also fails if the repository lacks content that the plan writes, other than a blob of a visible manifest.
     /// Files outside `dirty_paths` are taken to equal the index.
     pub(super) fn plan_update<'a>(
         &self,
         steps: &[Step<'a>],
         dirty_paths: &Scope,
     ) -> Result<Plan<'a>> {
-        let plan_step = |cursor: &mut DirectoryCursor<'_>, step| {
+        let plan_step = |cursor: &mut DirectoryCursor<'_>, step: &Step<'a>| {
             let (action, is_allowed) = self.plan_step(cursor, step, dirty_paths)?;
             if let Some(file) = action.new
                 && is_allowed
                 && action.is_needed()
+                && !(step.is_referenced && file.content.kind == Kind::Blob)
             {
                 check_is_stored(self.history, file.content)
                     .map_err(|error| Error::from_content(&action.path, error))?;
