@@ -47,7 +47,10 @@ fn build_output(token: &[u8]) -> Option<Vec<u8>> {
     let cached_paths = CachedPaths::parse(&index)?;
     // git makes up a token for an index without one. Any other difference means that the file has been replaced.
     let is_whole_tree = reply.changed_paths.iter().any(Vec::is_empty);
-    if cached_paths.token.map_or(!is_whole_tree, |own| own != token) {
+    if cached_paths
+        .token
+        .map_or(!is_whole_tree, |own| own != token)
+    {
         return None;
     }
     append_names(&mut output, &reply, &cached_paths);

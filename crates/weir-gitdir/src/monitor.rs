@@ -197,7 +197,9 @@ fn encode_bitmap(indexes: &[usize]) -> Vec<u8> {
     for index in indexes {
         words[1 + index / 64] |= 1 << (index % 64);
     }
-    let mut bytes = [bit_count, words.len()].map(|count| (count as u32).to_be_bytes()).concat();
+    let mut bytes = [bit_count, words.len()]
+        .map(|count| (count as u32).to_be_bytes())
+        .concat();
     bytes.extend(words.into_iter().flat_map(u64::to_be_bytes));
     // The position of the last word that starts a run.
     bytes.extend(0_u32.to_be_bytes());

@@ -72,9 +72,12 @@ fn add_includes(files: &Files) -> io::Result<bool> {
 
 fn install_hook(files: &Files) -> io::Result<()> {
     let program = weir_fsmonitor::PROGRAM;
-    let is_current = files.join(HOOK_FILE).symlink_metadata().is_ok_and(|metadata| {
-        metadata.len() == program.len() as u64 && metadata.permissions().mode() & 0o100 != 0
-    });
+    let is_current = files
+        .join(HOOK_FILE)
+        .symlink_metadata()
+        .is_ok_and(|metadata| {
+            metadata.len() == program.len() as u64 && metadata.permissions().mode() & 0o100 != 0
+        });
     if is_current && files.read_file(HOOK_FILE)?.as_deref() == Some(program) {
         return Ok(());
     }

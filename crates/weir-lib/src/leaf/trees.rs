@@ -19,7 +19,7 @@ use crate::location::FileIdentity;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// How many file descriptors an open tree holds.
-const DESCRIPTORS_PER_TREE: u64 = 12;
+const DESCRIPTORS_PER_TREE: u64 = 13;
 
 /// Opens each working tree on first use, and keeps the stat caches and watchers of the most recently used ones.
 ///

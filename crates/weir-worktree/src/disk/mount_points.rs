@@ -28,7 +28,10 @@ impl Disk {
     /// Returns the mount points below the root, except those in `.weir` and `.git`. Another mount may hide one.
     pub(crate) fn list_mount_points(&self) -> Result<Scope> {
         let mut cached_table = self.mount_point_cache.0.lock();
-        if cached_table.as_ref().is_some_and(|file| !has_mount_table_changed(file)) {
+        if cached_table
+            .as_ref()
+            .is_some_and(|file| !has_mount_table_changed(file))
+        {
             return Ok(Scope::default());
         }
         // No process works in the daemon's view of a sandboxed tree. The mounts of its clients come with their requests.

@@ -80,7 +80,9 @@ impl ServerConnection {
     fn list_known_dirty_paths(&self, disk: &Disk) -> Result<Scope> {
         let mut dirty_paths = self.dirty_paths.lock().clone();
         dirty_paths.extend(disk.list_mount_points()?.iterate_paths());
-        let paths = dirty_paths.iterate_roots().filter(|path| !is_reserved(path));
+        let paths = dirty_paths
+            .iterate_roots()
+            .filter(|path| !is_reserved(path));
         self.change_log
             .lock()
             .replace_unobserved_paths(&Scope::all(), paths.map(<[u8]>::to_vec).collect());

@@ -39,7 +39,8 @@ pub(crate) trait ChangeDetector: Any + Send + Sync {
     fn get_backlog(&self) -> Backlog;
 
     /// Makes the next scan cheaper, and returns some of its candidates.
-    /// Files that changed less than `min_age` ago may be left for a later refresh.
+    /// Files that changed less than `min_age` ago may be left for a later refresh. Unless that is zero, so may all
+    /// work while a search is running.
     fn refresh(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<ScanResult>;
 }
 

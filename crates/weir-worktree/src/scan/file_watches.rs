@@ -3,6 +3,8 @@
 //! A directory's watch misses writes through a mapping, and through a hard link in another directory. But a new writer
 //! must first open the file, and a watch on the inode reports that through any name. So a file that had no writer
 //! once its watch existed is unchanged until the watch fires.
+//!
+//! They have a queue of their own, so that the overflow from a search loses no event of a directory.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -14,7 +16,8 @@ use weir_format::path::split_path;
 use weir_history::hash_file;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::notifier::{Notifier, WatchId};
+use super::Scope;
+use super::notifier::{Event, Notifier, WatchId};
 use super::watch_quota::WatchQuota;
 use crate::disk::{Fingerprint, has_writer, open_for_reading};
 use crate::system::System;
@@ -39,16 +42,24 @@ pub(crate) struct FileWatches {
     files: HashMap<WatchId, (Box<[u8]>, u64)>,
     /// The newest watch of each key, which is a hash of a path and an inode number.
     ids: HashMap<u64, WatchId>,
+    /// Without them, no file is watched.
+    notifier: Option<Box<dyn Notifier>>,
     quota: Option<WatchQuota>,
+    /// How many watches have fired or were lost. The watcher resets it.
+    pub fired_count: usize,
 }
 
 impl FileWatches {
-    pub(crate) fn new(system: &'static dyn System, quota: Option<WatchQuota>) -> Self {
+    pub(crate) fn new(system: &'static dyn System, notifier: Option<Box<dyn Notifier>>) -> Self {
         Self {
             system,
             files: HashMap::new(),
             ids: HashMap::new(),
-            quota,
+            quota: notifier
+                .as_ref()
+                .and_then(|notifier| notifier.open_quota().ok()),
+            notifier,
+            fired_count: 0,
         }
     }
 
@@ -60,17 +71,15 @@ impl FileWatches {
     /// Watches `path`, which is in `directory`, if it has `fingerprint`, any `expected_content` and no writer.
     pub(crate) fn add(
         &mut self,
-        notifier: &dyn Notifier,
         directory: BorrowedFd<'_>,
         path: &[u8],
         fingerprint: Fingerprint,
         expected_content: Option<Reference>,
     ) -> WatchOutcome {
-        if !self
-            .quota
-            .as_mut()
-            .is_some_and(|quota| quota.try_reserve(self.files.len() + 1))
-        {
+        let (Some(notifier), Some(quota)) = (&self.notifier, &mut self.quota) else {
+            return WatchOutcome::QuotaReached;
+        };
+        if !quota.try_reserve(self.files.len() + 1) {
             return WatchOutcome::QuotaReached;
         }
         // The file is opened first, since that would fire the watch.
@@ -102,8 +111,38 @@ impl FileWatches {
         outcome
     }
 
+    pub(crate) fn has_events(&self) -> bool {
+        self.notifier
+            .as_ref()
+            .is_some_and(|notifier| notifier.has_events())
+    }
+
+    /// Adds the paths of the watches that have fired to `dirty`.
+    pub(crate) fn read_events(&mut self, dirty: &mut Scope) {
+        let Some(notifier) = &self.notifier else {
+            return;
+        };
+        let mut ids = Vec::new();
+        let result = notifier.read_events(&mut |event| {
+            if let Event::FileUsed(id) = event {
+                ids.push(id);
+            }
+        });
+        let watch_count = self.files.len();
+        if result.is_err() {
+            dirty.insert(b"");
+            self.clear_tables();
+        }
+        for id in ids {
+            if let Some(path) = self.take_path(id) {
+                dirty.insert(&path);
+            }
+        }
+        self.fired_count += watch_count - self.files.len();
+    }
+
     /// Drops the record of the watch with `id`, which has fired, and returns its path.
-    pub(crate) fn take_path(&mut self, id: WatchId) -> Option<Box<[u8]>> {
+    fn take_path(&mut self, id: WatchId) -> Option<Box<[u8]>> {
         let (path, key) = self.files.remove(&id)?;
         if self.ids.get(&key) == Some(&id) {
             self.ids.remove(&key);
@@ -112,18 +151,18 @@ impl FileWatches {
     }
 
     /// Drops the record of every watch, since any may have fired.
-    pub(crate) fn clear_tables(&mut self) {
+    fn clear_tables(&mut self) {
         self.files.clear();
         self.ids.clear();
     }
 
     /// Removes every watch, and from now on uses half as many, so that other programs get some.
-    pub(crate) fn halve_quota(&mut self, notifier: &dyn Notifier) {
-        if let Some(quota) = &mut self.quota {
+    pub(crate) fn halve_quota(&mut self) {
+        if let (Some(notifier), Some(quota)) = (&self.notifier, &mut self.quota) {
             quota.restrict(self.files.len() / 2);
-        }
-        for &id in self.files.keys() {
-            notifier.release_watch(id);
+            for &id in self.files.keys() {
+                notifier.release_watch(id);
+            }
         }
         self.clear_tables();
     }

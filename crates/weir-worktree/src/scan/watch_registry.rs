@@ -17,10 +17,11 @@ use super::{ChangeLog, Scope};
 use crate::disk::{Disk, has_mount_table_changed};
 use crate::system::System;
 
-/// The event queue and what each of its watches stands for.
+/// The event queues and what each of their watches stands for.
 pub(crate) struct WatchRegistry {
     system: &'static dyn System,
-    pub notifier: Box<dyn Notifier>,
+    /// That of the directories.
+    notifier: Box<dyn Notifier>,
     /// A mount inside the tree replaces files without an event. It only makes this file ready for one `poll`.
     mount_table: File,
     /// Those below the root, or the root if they are unknown.
@@ -35,10 +36,12 @@ pub(crate) struct WatchRegistry {
 }
 
 impl WatchRegistry {
-    pub(crate) fn open(
+    pub(crate) fn open<T: Notifier + 'static>(
         system: &'static dyn System,
-        notifier: impl Notifier + 'static,
+        open_notifier: impl Fn() -> rustix::io::Result<T>,
     ) -> std::io::Result<Self> {
+        let notifier = open_notifier()?;
+        let file_notifier = open_notifier().ok();
         Ok(Self {
             system,
             mount_table: File::open("/proc/self/mountinfo")?,
@@ -46,7 +49,10 @@ impl WatchRegistry {
             has_new_directories: AtomicBool::new(false),
             change_log: Mutex::default(),
             prefixes: Mutex::default(),
-            files: FileWatches::new(system, notifier.open_quota().ok()),
+            files: FileWatches::new(
+                system,
+                file_notifier.map(|notifier| Box::new(notifier) as _),
+            ),
             failure: OnceLock::new(),
             notifier: Box::new(notifier),
         })
@@ -76,7 +82,7 @@ impl WatchRegistry {
     }
 
     pub(crate) fn has_events(&self) -> bool {
-        rustix::io::ioctl_fionread(&self.notifier) != Ok(0)
+        self.notifier.has_events() || self.files.has_events()
     }
 
     /// Makes the whole tree `dirty` if a mount below the root may have come or gone. Returns whether any mount has.
@@ -97,11 +103,7 @@ impl WatchRegistry {
     pub(crate) fn read_events(&mut self, dirty: &mut Scope) {
         let (prefixes, change_log) = (self.prefixes.get_mut(), self.change_log.get_mut());
         let result = self.notifier.read_events(&mut |event| match event {
-            Event::FileUsed(id) => {
-                if let Some(path) = self.files.take_path(id) {
-                    dirty.insert(&path);
-                }
-            }
+            Event::FileUsed(_) => {}
             Event::DirectoryDeleted(id) => {
                 prefixes.remove(&id);
             }
@@ -114,8 +116,8 @@ impl WatchRegistry {
         if result.is_err() {
             dirty.insert(b"");
             change_log.forget_positions();
-            self.files.clear_tables();
         }
+        self.files.read_events(dirty);
     }
 }
 

@@ -17,7 +17,9 @@ use super::file_watches::WatchOutcome;
 use super::ignore::{IgnoreFileVersion, read_ignore_file};
 use super::notifier::Inotify;
 use super::watch_registry::WatchRegistry;
-use super::{Backlog, ChangeDetector, ChangeLog, DIRECTORIES_PER_THREAD, Purpose, ScanResult, Scanner, Scope};
+use super::{
+    Backlog, ChangeDetector, ChangeLog, DIRECTORIES_PER_THREAD, Purpose, ScanResult, Scanner, Scope,
+};
 use crate::Result;
 use crate::disk::{DirectoryCursor, Disk, Fingerprint, Timestamp};
 use crate::system::System;
@@ -26,6 +28,13 @@ use crate::system::System;
 const FILES_PER_QUEUE_DRAIN: usize = 1024;
 /// More recently changed files than this are watched at once, since examining them would slow every command.
 const MAX_POSTPONED_FILE_COUNT: usize = 4096;
+/// After this many watches have fired, a refresh first checks whether a search is still running. Examining and watching
+/// the files again beside one would double its time (journal/design/finding-changes.md).
+const MIN_SEARCH_FILE_COUNT: usize = 128;
+/// A search has ended once no watch has fired for this many milliseconds.
+const SEARCH_GAP_MILLISECONDS: usize = 30;
+/// A refresh is postponed at most this many times in a row, since a build may open files for hours.
+const MAX_POSTPONEMENT_COUNT: usize = 10;
 
 /// A tracked file that matched the index when it was last examined, and has no watch.
 pub(crate) struct UnwatchedFile {
@@ -45,6 +54,8 @@ pub(crate) struct Watcher {
     uses_fanotify: bool,
     /// Whether a scan has added the watches of the directories.
     has_scanned: bool,
+    /// How many refreshes in a row have given way to a search.
+    postponement_count: usize,
     /// Everything outside this scope matched the index when it was last examined, and has had no event since.
     dirty: Scope,
     /// By directory prefix.
@@ -97,7 +108,9 @@ impl ChangeDetector for Watcher {
     fn get_backlog(&self) -> Backlog {
         match &self.watches {
             None => Backlog::Unsupported,
-            Some(watches) if watches.has_events() => Backlog::Pending,
+            Some(watches) if watches.has_events() || self.postponement_count > 0 => {
+                Backlog::Pending
+            }
             Some(_) => Backlog::Empty,
         }
     }
@@ -105,25 +118,31 @@ impl ChangeDetector for Watcher {
     /// Examines the paths that had events, and watches the files that are unchanged.
     fn refresh(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<ScanResult> {
         self.read_events(scanner.disk);
+        let may_postpone = !min_age.is_zero() && self.postponement_count < MAX_POSTPONEMENT_COUNT;
+        if may_postpone && self.is_search_running(scanner)? {
+            self.postponement_count += 1;
+            return Ok(ScanResult::default());
+        }
         let scan_result = self.scan_dirty_paths(scanner)?;
-        let result = self.watch_files(scanner, min_age);
+        let result = self.watch_files(scanner, min_age, may_postpone);
+        self.postponement_count = match result {
+            Ok(false) => self.postponement_count + 1,
+            _ => 0,
+        };
         self.unwatched_files.retain(|_, files| !files.is_empty());
         tracing::trace!(
             unwatched_file_count = self.count_unwatched_files(),
             "refreshed the watches"
         );
-        result.map(|()| scan_result)
+        result.map(|_| scan_result)
     }
 }
 
 impl Watcher {
     /// Creates a watcher whose first scan is full and watches the directories.
     pub(crate) fn new(system: &'static dyn System) -> Self {
-        let watches = system
-            .open_fanotify()
-            .map(|notifier| WatchRegistry::open(system, notifier));
-        match watches {
-            Ok(Ok(watches)) => Self {
+        match WatchRegistry::open(system, || system.open_fanotify()) {
+            Ok(watches) => Self {
                 uses_fanotify: true,
                 ..Self::from_registry(Some(watches))
             },
@@ -132,8 +151,8 @@ impl Watcher {
     }
 
     fn with_inotify(system: &'static dyn System) -> Self {
-        let open = || WatchRegistry::open(system, Inotify::open(system)?);
-        Self::from_registry(open().inspect_err(|error| log_fallback(error)).ok())
+        let watches = WatchRegistry::open(system, || Inotify::open(system));
+        Self::from_registry(watches.inspect_err(|error| log_fallback(error)).ok())
     }
 
     fn from_registry(watches: Option<WatchRegistry>) -> Self {
@@ -141,6 +160,7 @@ impl Watcher {
             watches,
             uses_fanotify: false,
             has_scanned: false,
+            postponement_count: 0,
             dirty: Scope::all(),
             unwatched_files: BTreeMap::new(),
             ignore_files: HashMap::new(),
@@ -261,10 +281,32 @@ impl Watcher {
         Ok(result)
     }
 
-    fn watch_files(&mut self, scanner: Scanner<'_>, min_age: Duration) -> Result<()> {
+    /// Whether many watches have fired since the last refresh, and files are still being opened.
+    fn is_search_running(&self, scanner: Scanner<'_>) -> Result<bool> {
+        let files = self.watches.as_ref().map(|watches| &watches.files);
+        if let Some(files) = files.filter(|files| files.fired_count >= MIN_SEARCH_FILE_COUNT) {
+            for _ in 0..SEARCH_GAP_MILLISECONDS {
+                scanner.check_interruption()?;
+                std::thread::sleep(Duration::from_millis(1));
+                if files.has_events() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns false if it has stopped because a search fires the new watches, which it does only if it `may_postpone`.
+    fn watch_files(
+        &mut self,
+        scanner: Scanner<'_>,
+        min_age: Duration,
+        may_postpone: bool,
+    ) -> Result<bool> {
         let Some(watches) = &mut self.watches else {
-            return Ok(());
+            return Ok(true);
         };
+        watches.files.fired_count = 0;
         let mut cursor = scanner.disk.create_cursor();
         let mut attempt_count = 0;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -299,13 +341,10 @@ impl Watcher {
                     };
                     expected_content = Some(tracked.content);
                 }
-                match watches.files.add(
-                    &*watches.notifier,
-                    directory,
-                    &path,
-                    file.fingerprint,
-                    expected_content,
-                ) {
+                match watches
+                    .files
+                    .add(directory, &path, file.fingerprint, expected_content)
+                {
                     WatchOutcome::Added { displaced_path } => {
                         files.remove(&name);
                         if let Some(path) = displaced_path {
@@ -314,23 +353,26 @@ impl Watcher {
                     }
                     WatchOutcome::Busy => {}
                     WatchOutcome::Unsupported => file.is_watchable = false,
-                    WatchOutcome::QuotaReached => return Ok(()),
+                    WatchOutcome::QuotaReached => return Ok(true),
                     WatchOutcome::LimitReached => {
                         tracing::info!(
                             "fs.inotify.max_user_watches is used up, so fewer files are watched"
                         );
-                        watches.files.halve_quota(&*watches.notifier);
+                        watches.files.halve_quota();
                         self.dirty.insert(b"");
-                        return Ok(());
+                        return Ok(true);
                     }
                 }
                 attempt_count += 1;
                 if attempt_count % FILES_PER_QUEUE_DRAIN == 0 {
                     watches.read_events(&mut self.dirty);
+                    if may_postpone && watches.files.fired_count >= MIN_SEARCH_FILE_COUNT {
+                        return Ok(false);
+                    }
                 }
             }
         }
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -40,6 +40,10 @@ pub(crate) trait Notifier: AsFd + Send + Sync {
     /// Returns the watch of a file to the user's limit. Events for it may still follow.
     fn release_watch(&self, id: WatchId);
 
+    fn has_events(&self) -> bool {
+        rustix::io::ioctl_fionread(self.as_fd()) != Ok(0)
+    }
+
     /// Passes the queued events to `handle_event`, and fails if one may have been lost. Events that arrive meanwhile
     /// may be left for the next call, so a busy writer cannot prolong this one.
     fn read_events(&self, handle_event: &mut dyn FnMut(Event<'_>)) -> Result<()>;
