@@ -15,3 +15,5 @@ pub use self::index::split_untracked_header;
 
 /// The executable that calls [`run_hook`].
 pub const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fsmonitor"));
+/// A hash of [`PROGRAM`], which is cheaper to compare.
+pub const PROGRAM_VERSION: &str = env!("PROGRAM_VERSION");

@@ -110,6 +110,11 @@ impl<'a> Entry<'a> {
         }
     }
 
+    /// Returns the seconds of the ctime.
+    pub(crate) fn get_change_time(self) -> u32 {
+        read_u32(self.0, 0).unwrap_or_default()
+    }
+
     pub(crate) fn has_stat(self) -> bool {
         self.0[..MODE_OFFSET] != [0; MODE_OFFSET]
     }

@@ -11,8 +11,10 @@ use weir_history::HistoryError;
 use weir_os::threads::map_parallel;
 
 use crate::conflicts::list_conflict_stages;
+use crate::files::Files;
 use crate::index::{Index, Replacement};
 use crate::index_diff::{IndexDiff, TREE_EXTENSION};
+use crate::monitor::add_monitor_extensions;
 use crate::objects::{ObjectCache, choose_thread_count};
 use crate::resets::hash_file;
 use crate::tree::{EditRule, GitFile, TreeBuilder};
@@ -23,7 +25,7 @@ use crate::{Error, IndexState, Result, Scan, Target};
 /// A pending merge's result is staged with its submodules, as in git. Otherwise `git clean` and `git restore` would drop the other side's
 /// changes, and the merge commit would revert them. The added files and flags of `kept_state` stay.
 pub(crate) fn build_index(
-    target: &Target<'_>,
+    (git_files, target): (&Files, &Target<'_>),
     kept_state: &IndexState,
     (old_index, scan): (&Index, &Scan),
     mut trees: TreeBuilder<'_>,
@@ -100,8 +102,10 @@ pub(crate) fn build_index(
     if trees.root_id == head_tree_id && staged_paths.is_empty() && !head_tree_id.is_empty_tree() {
         extensions.push((TREE_EXTENSION, diff.tree_extension));
     }
+    let indexes = [old_index, &index];
+    let modified_time = add_monitor_extensions(&mut extensions, git_files, target, scan, indexes)?;
     index.append_extensions(extensions);
-    Ok((index, scan.time))
+    Ok((index, modified_time))
 }
 
 /// Applies the pending merge and the added files to `trees`, and returns their paths.

@@ -53,10 +53,9 @@ pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
 pub use self::plan::{is_fork_point, is_landed};
+pub use self::monitor::MonitorSnapshot;
 pub use self::prune::PackMaintenance;
 pub use self::shared::{NewSharedPack, PackFollower, SharedPacks};
-pub use self::shared::{LinkMethod, NewSharedPack, PackFollower, SharedPacks};
-pub use self::monitor::MonitorSnapshot;
 pub use self::state::{GitState, GitSubmoduleChange, HiddenKind, StateUse};
 pub use self::submodules::SubmoduleChange;
 
@@ -89,6 +88,8 @@ pub struct Scan {
     pub time: SystemTime,
     /// The sorted paths that were added, modified or deleted.
     pub changed_paths: Vec<Vec<u8>>,
+    /// `None` unless a daemon answers the fsmonitor hook.
+    pub snapshot: Option<MonitorSnapshot>,
 }
 
 /// What an update makes a git directory show.

@@ -3,14 +3,16 @@
 
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, SystemTime};
 
 use foldhash::HashSet;
 use gix_hash::ObjectId;
 use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 
 use crate::files::Files;
-use crate::settings::configure_monitor;
-use crate::{HASH_KIND, Target};
+use crate::index::{Entry, Extension, Index};
+use crate::settings::{MonitorUsage, configure_monitor};
+use crate::{HASH_KIND, Scan, Target};
 
 const IGNORE_FILE_NAME: &[u8] = b".gitignore";
 /// The size of git's stat data. That of a cached directory is zero, so git trusts it only with the hook.
@@ -26,49 +28,49 @@ pub struct MonitorSnapshot {
     pub unobserved_paths: Vec<Vec<u8>>,
 }
 
-/// An entry of the new index.
-pub(crate) struct MonitoredEntry<'a> {
-    pub path: &'a [u8],
-    /// The bytes of its object id.
-    pub id: &'a [u8],
-    /// Whether the file equalled the entry when the snapshot was taken.
-    pub is_clean: bool,
-}
-
 /// A directory that has an entry below it.
 struct Directory<'a> {
     prefix: &'a [u8],
     name: &'a [u8],
     subdirectory_indexes: Vec<usize>,
-    ignore_file_id: Option<&'a [u8]>,
+    ignore_file_id: Option<ObjectId>,
 }
 
-/// Sets git up for the hook if there is a `snapshot`, and returns the extensions for `entries`.
-/// `old_untracked_cache` is the UNTR extension of the previous index.
-pub(crate) fn build_monitor_extensions<'a>(
+/// Sets git up for the hook if `scan` has a snapshot, and adds the extensions of the new `index`. Returns its mtime.
+pub(crate) fn add_monitor_extensions(
+    extensions: &mut Vec<Extension>,
     files: &Files,
     target: &Target<'_>,
-    snapshot: Option<&MonitorSnapshot>,
-    entries: impl Iterator<Item = MonitoredEntry<'a>>,
-    old_untracked_cache: Option<&[u8]>,
-) -> io::Result<Vec<([u8; 4], Vec<u8>)>> {
-    let is_used = configure_monitor(files, target.tree_root, snapshot.is_some())?;
-    let Some(snapshot) = snapshot.filter(|_| is_used) else {
-        return Ok(Vec::new());
+    scan: &Scan,
+    [old_index, index]: [&Index; 2],
+) -> io::Result<SystemTime> {
+    let usage = configure_monitor(files, target.tree_root, scan.snapshot.is_some())?;
+    let Some(snapshot) = scan
+        .snapshot
+        .as_ref()
+        .filter(|_| usage != MonitorUsage::Off)
+    else {
+        return Ok(scan.time);
     };
-    let mut dirty_indexes = Vec::new();
-    let directories = list_directories(entries.enumerate().map(|(index, entry)| {
-        dirty_indexes.extend((!entry.is_clean).then_some(index));
-        entry
-    }));
+    let (mut dirty_indexes, mut newest_change_time) = (Vec::new(), 0);
+    let directories =
+        list_directories(index.iterate_entries().enumerate().map(|(number, entry)| {
+            if !entry.has_stat() || !entry.get_flags().is_empty() {
+                dirty_indexes.push(number);
+            }
+            newest_change_time = entry.get_change_time().max(newest_change_time);
+            entry
+        }));
 
     // No listing that weir caches has an untracked name, so each is right for any rules, flags and location. git's own
     // header has those that git last used, as in a sandbox that sees the tree at another path.
-    let mut untracked_cache =
-        match old_untracked_cache.and_then(weir_fsmonitor::split_untracked_header) {
-            Some((header, _)) => header.to_vec(),
-            None => encode_untracked_header(files, target)?,
-        };
+    let mut untracked_cache = match old_index
+        .get_extension(b"UNTR")
+        .and_then(weir_fsmonitor::split_untracked_header)
+    {
+        Some((header, _)) => header.to_vec(),
+        None => encode_untracked_header(files, target)?,
+    };
     // The index may lack a checked-out file that the pending merge has changed.
     let unknown_paths = (snapshot.unobserved_paths.iter().map(|path| &**path))
         .chain(target.merged_files.iter().map(|&(path, _)| path))
@@ -83,14 +85,21 @@ pub(crate) fn build_monitor_extensions<'a>(
         &(bitmap.len() as u32).to_be_bytes(),
         &bitmap,
     ];
-    Ok(vec![
+    extensions.extend([
         (*b"UNTR", untracked_cache),
         (*b"FSMN", monitor_state.concat()),
-    ])
+    ]);
+
+    // git rewrites an index that has an mtime of the same second as an entry, since an edit in that second could leave
+    // the stat data as it is. No edit can if every ctime is of an earlier second, as after a mounted tree's checkout.
+    let next_second =
+        SystemTime::UNIX_EPOCH + Duration::from_secs(u64::from(newest_change_time) + 1);
+    let is_unambiguous = usage == MonitorUsage::WithChangeTimes && next_second <= scan.time;
+    Ok(scan.time + Duration::from_secs(is_unambiguous.into()))
 }
 
 /// Returns the directories of the sorted `entries`. The first is the root.
-fn list_directories<'a>(entries: impl Iterator<Item = MonitoredEntry<'a>>) -> Vec<Directory<'a>> {
+fn list_directories<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Vec<Directory<'a>> {
     let create_directory = |prefix, name| Directory {
         prefix,
         name,
@@ -100,7 +109,7 @@ fn list_directories<'a>(entries: impl Iterator<Item = MonitoredEntry<'a>>) -> Ve
     let mut directories = vec![create_directory(b"", b"")];
     let (mut current_index, mut ancestor_indexes) = (0, Vec::new());
     for entry in entries {
-        let (prefix, name) = split_path(entry.path);
+        let (prefix, name) = split_path(entry.get_path());
         if prefix != directories[current_index].prefix {
             while !prefix.starts_with(directories[current_index].prefix) {
                 current_index = ancestor_indexes.pop().expect("the root's prefix is empty");
@@ -117,7 +126,7 @@ fn list_directories<'a>(entries: impl Iterator<Item = MonitoredEntry<'a>>) -> Ve
             }
         }
         if name == IGNORE_FILE_NAME {
-            directories[current_index].ignore_file_id = Some(entry.id);
+            directories[current_index].ignore_file_id = Some(entry.get_file().id);
         }
     }
     directories
@@ -168,7 +177,7 @@ fn append_directories<'a>(
         // Without the id, git would apply none of this directory's rules below it.
         if let Some(id) = directory.ignore_file_id {
             ignore_file_numbers.push(number);
-            ignore_file_ids.extend(id);
+            ignore_file_ids.extend(id.as_slice());
         }
         append_varint(output, 0);
         append_varint(output, directory.subdirectory_indexes.len());

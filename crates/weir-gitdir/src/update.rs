@@ -116,7 +116,7 @@ pub(crate) fn prepare_update(
     let mut index = None;
     if let Some((old_index, scan)) = index_inputs? {
         index = Some(build_index(
-            target,
+            (files, target),
             &record.index,
             (&old_index, &scan),
             trees,

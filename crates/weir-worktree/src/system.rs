@@ -14,7 +14,7 @@ use weir_os::files::allow_absence;
 use weir_os::threads::get_core_count;
 
 use crate::disk::{FileStat, FileSystem, read_superblock_id};
-use crate::scan::notifier::Fanotify;
+use crate::scan::notifier::{Fanotify, WatchTarget};
 
 /// Even on fewer cores a long step has this many threads, since some wait for uncached inodes and blobs
 /// (journal/design/checkout-writes.md).
@@ -80,7 +80,7 @@ pub(crate) trait System: Sync {
     ) -> Result<i32>;
 
     /// Fails unless the process may have any number of fanotify marks.
-    fn open_fanotify(&self) -> Result<Fanotify>;
+    fn open_fanotify(&self, target: WatchTarget) -> Result<Fanotify>;
 
     /// Returns the user's limit of inotify watches.
     fn read_watch_limit(&self) -> io::Result<usize>;
@@ -223,8 +223,8 @@ impl System for Linux {
         inotify::add_watch(inotify, path, flags)
     }
 
-    fn open_fanotify(&self) -> Result<Fanotify> {
-        Fanotify::open(&Self, 0, rustix::process::getpid().as_raw_pid())
+    fn open_fanotify(&self, target: WatchTarget) -> Result<Fanotify> {
+        Fanotify::open(&Self, target, 0, rustix::process::getpid().as_raw_pid())
     }
 
     fn read_watch_limit(&self) -> io::Result<usize> {

@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use bstr::ByteSlice;
+use weir_fsmonitor::{PROGRAM, PROGRAM_VERSION};
 
 use super::config_files::{Entry, list_entries};
 use crate::files::Files;
@@ -13,6 +14,8 @@ use crate::files::Files;
 /// The settings are in a file of their own, which exists only while the hook is in use.
 const SETTINGS_FILE: &str = "weir/fsmonitor.config";
 const HOOK_FILE: &str = "weir/fsmonitor";
+/// Has the [`PROGRAM_VERSION`] of the hook.
+const VERSION_FILE: &str = "weir/fsmonitor.version";
 /// The start of `config`, so that the user's settings win. A tree from `git worktree add` matches neither condition.
 pub(crate) const MONITOR_INCLUDES: &str = "\
     [includeIf \"gitdir:**/.git\"]\n\tpath = weir/fsmonitor.config\n\
@@ -26,34 +29,56 @@ impl Entry {
     }
 }
 
-/// Makes git use the hook if `has_server`, unless the user has set a monitor or turned the untracked cache off.
-/// Returns whether git uses it.
+/// How git is configured for the hook.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MonitorUsage {
+    Off,
+    /// The user has told git to ignore ctimes.
+    WithoutChangeTimes,
+    WithChangeTimes,
+}
+
+/// Makes git use the hook if `has_server`, as far as no setting of the user conflicts with that.
 pub(crate) fn configure_monitor(
     files: &Files,
     tree_root: &Path,
     has_server: bool,
-) -> io::Result<bool> {
-    let is_used = has_server && is_monitor_permitted(tree_root) && add_includes(files)?;
+) -> io::Result<MonitorUsage> {
+    let mut usage = MonitorUsage::Off;
+    if has_server
+        && add_includes(files)?
+        && let Ok(entries) = list_entries(tree_root)
+    {
+        let limits = entries.iter().map(get_usage_limit);
+        usage = limits.fold(MonitorUsage::WithChangeTimes, Ord::min);
+    }
     let mut settings = String::new();
-    if is_used {
+    if usage != MonitorUsage::Off {
         install_hook(files)?;
         // git takes FUSE for a network file system.
         settings = format!(
-            "[core]\n\tfsmonitor = {HOOK_COMMAND}\n\tfsmonitorHookVersion = 2\n\tuntrackedCache = true\n\
-             [fsmonitor]\n\tallowRemote = true\n"
+            "[fsmonitor]\n\tallowRemote = true\n\
+             [core]\n\tfsmonitor = {HOOK_COMMAND}\n\tfsmonitorHookVersion = 2\n\tuntrackedCache = true\n"
         );
     }
+    if usage == MonitorUsage::WithChangeTimes {
+        // git may run with a global configuration that this process does not have.
+        settings += "\ttrustCtime = true\n\tcheckStat = default\n";
+    }
     files.update_optional_file(SETTINGS_FILE, settings.as_bytes())?;
-    Ok(is_used)
+    Ok(usage)
 }
 
-fn is_monitor_permitted(tree_root: &Path) -> bool {
-    let is_opposed = |entry: &Entry| match &*entry.key {
-        "core.fsmonitor" => entry.value.as_deref() != Some(HOOK_COMMAND.as_bytes()),
-        "core.untrackedcache" => !entry.parse_boolean().unwrap_or(false),
-        _ => false,
-    };
-    list_entries(tree_root).is_ok_and(|entries| !entries.iter().any(is_opposed))
+fn get_usage_limit(entry: &Entry) -> MonitorUsage {
+    let is_true = || entry.parse_boolean().unwrap_or(false);
+    let has_value = |value: &str| entry.value.as_deref() == Some(value.as_bytes());
+    match &*entry.key {
+        "core.fsmonitor" if !has_value(HOOK_COMMAND) => MonitorUsage::Off,
+        "core.untrackedcache" if !is_true() => MonitorUsage::Off,
+        "core.trustctime" if !is_true() => MonitorUsage::WithoutChangeTimes,
+        "core.checkstat" if !has_value("default") => MonitorUsage::WithoutChangeTimes,
+        _ => MonitorUsage::WithChangeTimes,
+    }
 }
 
 /// Gives the `config` of an earlier release [`MONITOR_INCLUDES`]. Returns false if it is a link, which may be shared.
@@ -71,22 +96,20 @@ fn add_includes(files: &Files) -> io::Result<bool> {
 }
 
 fn install_hook(files: &Files) -> io::Result<()> {
-    let program = weir_fsmonitor::PROGRAM;
-    let is_current = files
-        .join(HOOK_FILE)
-        .symlink_metadata()
-        .is_ok_and(|metadata| {
-            metadata.len() == program.len() as u64 && metadata.permissions().mode() & 0o100 != 0
-        });
-    if is_current && files.read_file(HOOK_FILE)?.as_deref() == Some(program) {
+    if let Ok(metadata) = files.join(HOOK_FILE).symlink_metadata()
+        && metadata.len() == PROGRAM.len() as u64
+        && metadata.permissions().mode() & 0o100 != 0
+        && files.read_file(VERSION_FILE)?.as_deref() == Some(PROGRAM_VERSION.as_bytes())
+    {
         return Ok(());
     }
     let (mut file, temporary_path) = files.create_temporary_file("file")?;
-    file.write_all(program)?;
+    file.write_all(PROGRAM)?;
     let mode = file.metadata()?.permissions().mode();
     file.set_permissions(PermissionsExt::from_mode(mode | (mode & 0o444) >> 2))?;
     file.sync_data()?;
     // A file that is open for writing cannot be executed.
     drop(file);
-    fs::rename(temporary_path, files.join(HOOK_FILE))
+    fs::rename(temporary_path, files.join(HOOK_FILE))?;
+    files.replace_without_sync(VERSION_FILE, PROGRAM_VERSION.as_bytes())
 }

@@ -127,9 +127,11 @@ fn scan_tree(
 ) -> weir_worktree::Result<Scan> {
     let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
     let time = wait_for_clock_tick_after(start_time);
-    let status = tree.get_status(weir_worktree::TreeContext::new(history, &sink))?;
+    let (status, snapshot) =
+        tree.get_monitored_status(weir_worktree::TreeContext::new(history, &sink))?;
     Ok(Scan {
         time,
+        snapshot,
         changed_paths: status
             .changes
             .into_iter()

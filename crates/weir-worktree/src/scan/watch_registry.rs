@@ -12,7 +12,7 @@ use weir_format::path::{is_reserved, to_path};
 
 use super::file_watches::FileWatches;
 use super::ignore::affects_ignore_rules;
-use super::notifier::{Event, Notifier, WatchId};
+use super::notifier::{Event, Notifier, WatchId, WatchTarget};
 use super::{ChangeLog, Scope};
 use crate::disk::{Disk, has_mount_table_changed};
 use crate::system::System;
@@ -38,10 +38,10 @@ pub(crate) struct WatchRegistry {
 impl WatchRegistry {
     pub(crate) fn open<T: Notifier + 'static>(
         system: &'static dyn System,
-        open_notifier: impl Fn() -> rustix::io::Result<T>,
+        open_notifier: impl Fn(WatchTarget) -> rustix::io::Result<T>,
     ) -> std::io::Result<Self> {
-        let notifier = open_notifier()?;
-        let file_notifier = open_notifier().ok();
+        let notifier = open_notifier(WatchTarget::Directories)?;
+        let file_notifier = open_notifier(WatchTarget::Files).ok();
         Ok(Self {
             system,
             mount_table: File::open("/proc/self/mountinfo")?,

@@ -141,7 +141,7 @@ impl ChangeDetector for Watcher {
 impl Watcher {
     /// Creates a watcher whose first scan is full and watches the directories.
     pub(crate) fn new(system: &'static dyn System) -> Self {
-        match WatchRegistry::open(system, || system.open_fanotify()) {
+        match WatchRegistry::open(system, |target| system.open_fanotify(target)) {
             Ok(watches) => Self {
                 uses_fanotify: true,
                 ..Self::from_registry(Some(watches))
@@ -151,7 +151,7 @@ impl Watcher {
     }
 
     fn with_inotify(system: &'static dyn System) -> Self {
-        let watches = WatchRegistry::open(system, || Inotify::open(system));
+        let watches = WatchRegistry::open(system, |_| Inotify::open(system));
         Self::from_registry(watches.inspect_err(|error| log_fallback(error)).ok())
     }
 

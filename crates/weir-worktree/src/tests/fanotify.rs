@@ -1,10 +1,13 @@
 //! A tree that is watched through fanotify gives the same answers as one that uses inotify.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use super::faults::run_with_fanotify;
 use super::fixture::{Fixture, make_files};
 use super::silent_writes::{map_file, refresh_watcher, watch_files};
+use crate::scan::Backlog;
 
 macro_rules! repeat_with_fanotify {
     ($($module:ident::$test:ident,)*) => {$(
@@ -62,5 +65,44 @@ fn an_overflow_of_the_event_queue_loses_no_change_and_no_writer() {
         refresh_watcher(&mut fixture);
         mapping[0] = b'x';
         assert_eq!(fixture.get_status_lines(), ["modified a", "added new/b"]);
+    });
+}
+
+#[test]
+fn files_are_watched_again_only_after_a_search_has_ended() {
+    run_with_fanotify(|| {
+        let names = Vec::from_iter((0..200).map(|index| index.to_string()));
+        let files = Vec::from_iter(names.iter().map(|name| (name.as_str(), "old")));
+        let mut fixture = Fixture::with_files(true, &files);
+        let paths = Vec::from_iter(names.iter().map(|name| fixture.get_path(name)));
+        let refresh = |fixture: &mut Fixture| {
+            let (scanner, watcher) = fixture.tree.create_scanner();
+            watcher.refresh(scanner, Duration::from_nanos(1)).unwrap();
+            fixture.get_watcher().will_examine(b"0")
+        };
+        // On a loaded machine, a search can pause for long enough to look ended.
+        let is_postponed = (0..100).any(|_| {
+            watch_files(&mut fixture, 0);
+            let (pass_count, is_done) = (AtomicUsize::new(0), AtomicBool::new(false));
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    while !is_done.load(Ordering::Relaxed) {
+                        for path in &paths {
+                            fs::read(path).unwrap();
+                        }
+                        pass_count.fetch_add(1, Ordering::Relaxed);
+                    }
+                });
+                while pass_count.load(Ordering::Relaxed) == 0 {
+                    std::thread::yield_now();
+                }
+                // A refresh that has given way has not even examined the files.
+                let is_postponed = refresh(&mut fixture) && fixture.count_unwatched_files() == 0;
+                is_done.store(true, Ordering::Relaxed);
+                is_postponed && fixture.tree.detector.get_backlog() == Backlog::Pending
+            })
+        });
+        assert!(is_postponed);
+        assert!(!refresh(&mut fixture));
     });
 }

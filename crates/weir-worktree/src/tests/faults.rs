@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, Timestamps};
 use rustix::io::{Errno, Result};
 
 use crate::disk::{FileStat, FileSystem, Timestamp};
-use crate::scan::notifier::Fanotify;
+use crate::scan::notifier::{Fanotify, WatchTarget};
 use crate::system::{Linux, System};
 
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -69,7 +69,7 @@ thread_local! {
 
 /// Runs `test` with trees that are watched through fanotify, and not inotify.
 pub(crate) fn run_with_fanotify(test: impl FnOnce()) {
-    match Linux.open_fanotify() {
+    match Linux.open_fanotify(WatchTarget::Directories) {
         Ok(_) => MAY_USE_FANOTIFY.set(true),
         Err(error) => return report_skip(&format!("this user cannot use fanotify: {error}")),
     }
@@ -271,12 +271,14 @@ impl System for SimulatedSystem {
     }
 
     /// Every thread but the test's counts as another process.
-    fn open_fanotify(&self) -> Result<Fanotify> {
+    fn open_fanotify(&self, target: WatchTarget) -> Result<Fanotify> {
         if !MAY_USE_FANOTIFY.get() {
             return Err(Errno::PERM);
         }
         // SAFETY: `gettid` has no preconditions.
-        Fanotify::open(&Self, libc::FAN_REPORT_TID, unsafe { libc::gettid() })
+        Fanotify::open(&Self, target, libc::FAN_REPORT_TID, unsafe {
+            libc::gettid()
+        })
     }
 
     fn read_watch_limit(&self) -> io::Result<usize> {

@@ -205,7 +205,7 @@ fn files_that_get_no_watch_are_examined_by_every_command() {
     check_files_without_watches(false);
 }
 
-/// A mount anywhere in the namespace causes such a scan.
+/// A change of the global excludes causes such a scan.
 #[test]
 fn files_that_get_no_watch_after_a_full_scan_are_examined_by_every_command() {
     check_files_without_watches(true);

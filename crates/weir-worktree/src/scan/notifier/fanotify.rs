@@ -10,7 +10,7 @@ use bytes::Buf;
 use rustix::io::{Errno, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Event, Notifier, WatchId};
+use super::{Event, Notifier, WatchId, WatchTarget};
 use crate::scan::watch_quota::{WatchPool, WatchQuota};
 use crate::system::System;
 
@@ -33,6 +33,7 @@ impl Fanotify {
     /// Creates a group, with `extra_flags` for `fanotify_init`.
     pub(crate) fn open(
         system: &'static dyn System,
+        target: WatchTarget,
         extra_flags: libc::c_uint,
         own_id: i32,
     ) -> Result<Self> {
@@ -40,8 +41,10 @@ impl Fanotify {
             | libc::FAN_CLOEXEC
             | libc::FAN_NONBLOCK
             | libc::FAN_UNLIMITED_MARKS
-            | libc::FAN_REPORT_FID
-            | libc::FAN_REPORT_DFID_NAME;
+            | match target {
+                WatchTarget::Directories => libc::FAN_REPORT_DFID_NAME,
+                WatchTarget::Files => libc::FAN_REPORT_FID,
+            };
         // SAFETY: the call takes no pointer.
         let descriptor = check_status(unsafe { libc::fanotify_init(flags | extra_flags, 0) })?;
         Ok(Self {
@@ -68,7 +71,7 @@ impl Fanotify {
     }
 
     fn report_event(&self, event: &RawEvent<'_>, handle_event: &mut dyn FnMut(Event<'_>)) {
-        // The working tree never stores through a mapping, and its writes are reported by name below.
+        // The working tree never stores through a mapping, and its writes are reported by name to the directory's group.
         let is_own_use = event.process_id == self.own_id && event.mask & libc::FAN_ATTRIB == 0;
         if let Some(file) = event.file
             && !is_own_use

@@ -15,6 +15,13 @@ use super::watch_quota::WatchQuota;
 /// Identifies a watched inode within one [`Notifier`].
 pub(crate) type WatchId = u64;
 
+/// What one [`Notifier`] watches.
+#[derive(Clone, Copy)]
+pub(crate) enum WatchTarget {
+    Directories,
+    Files,
+}
+
 /// What a [`Notifier`] reports.
 pub(crate) enum Event<'a> {
     /// The file may have a new writer, a new name or new content.

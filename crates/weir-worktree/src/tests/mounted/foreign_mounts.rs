@@ -7,7 +7,10 @@ use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
 use super::run_mounted;
 use crate::Error;
+use crate::mount::check_mounting_is_permitted;
+use crate::tests::faults::report_skip;
 use crate::tests::fixture::{Fixture, make_files};
+use crate::tests::silent_writes::watch_files;
 
 /// Is detached when it is dropped.
 struct BindMount(PathBuf);
@@ -112,4 +115,31 @@ fn an_update_under_a_bind_mount_is_refused_and_one_beside_it_is_not() {
         let expected = fixture.read_manifest_files(Some(covered_id));
         assert_eq!(fixture.read_disk(), expected);
     });
+}
+
+#[test]
+fn only_a_mount_below_a_plain_tree_makes_its_watcher_examine_every_file() {
+    if let Err(error) = check_mounting_is_permitted() {
+        return report_skip(&error.to_string());
+    }
+    let mut fixture = Fixture::with_files(true, &[("volume/file", "old"), ("other", "old")]);
+    watch_files(&mut fixture, 0);
+    let issue_position = |fixture: &Fixture| {
+        let log = fixture.tree.detector.get_change_log().unwrap();
+        log.lock().issue_position()
+    };
+    let epoch = issue_position(&fixture).epoch;
+    let (volume, elsewhere) = (create_volume(&["file"]), create_volume(&[]));
+    let _outer_mount = BindMount::create(volume.path(), elsewhere.path().to_owned());
+    assert!(fixture.get_status_lines().is_empty());
+    assert_eq!(issue_position(&fixture).epoch, epoch);
+
+    fs::write(volume.path().join("file"), "edited").unwrap();
+    let mount = BindMount::create(volume.path(), fixture.get_path("volume"));
+    assert_eq!(fixture.get_status_lines(), ["modified volume/file"]);
+    assert_ne!(issue_position(&fixture).epoch, epoch);
+    fixture.commit(&[]).unwrap();
+    watch_files(&mut fixture, 0);
+    drop(mount);
+    assert_eq!(fixture.get_status_lines(), ["modified volume/file"]);
 }

@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use super::{EDITED_STATUS, Fixture, edit_files, run_variants};
-use crate::support::{CommandExt, Signal, report_skip, send_signal};
+use crate::identities::support::Host;
+use crate::support::{CommandExt, Signal, report_skip, send_signal, wait_until};
 
 #[test]
 fn edits_are_listed_while_the_daemon_is_paused_and_after_it_is_killed() {
@@ -112,6 +113,10 @@ fn edits_are_listed_in_a_sandbox_that_has_only_the_tree_and_mounts_of_its_own() 
         let status = r#""$0" status --porcelain 2>&1"#;
         let run_status = |setup| run_sandboxed(&format!("{setup}; {status}")).expect_success();
         assert_eq!(run_status(":"), "");
+        wait_until("git in the sandbox trusts the hook", || {
+            let script = format!(r#"{status}; "$0" ls-files -f top"#);
+            run_sandboxed(&script).expect_success() == "h top\n"
+        });
         edit_files(&fixture.agent.directory);
         assert_eq!(run_status(":"), EDITED_STATUS);
 
@@ -123,4 +128,17 @@ fn edits_are_listed_in_a_sandbox_that_has_only_the_tree_and_mounts_of_its_own() 
         assert_eq!(run_status(&script), expected);
         assert_eq!(fixture.get_status(), EDITED_STATUS);
     });
+}
+
+#[test]
+fn git_trusts_the_hook_in_the_sandbox_of_a_tree_with_its_own_token_and_owner() {
+    let Some(host) = Host::start() else {
+        return;
+    };
+    let sandbox = host.add_sandbox_with("agent", &[], Some(4321));
+    wait_until("git trusts the hook", || {
+        sandbox.run_script("git status --short 2>&1; git ls-files -f README") == "h README\n"
+    });
+    let script = "echo two > README; touch src/new; git status --short 2>&1";
+    assert_eq!(sandbox.run_script(script), " M README\n?? src/new\n");
 }

@@ -71,6 +71,23 @@ fn edit_of_the_same_size_in_the_second_of_a_checkout_is_listed_after_the_next_ch
     });
 }
 
+/// A mounted tree's index is dated ahead, so that only the ctime reveals this edit.
+#[test]
+fn edit_of_the_same_size_in_the_second_of_a_checkout_is_listed_whether_git_compares_ctimes() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        for (content, trusts_ctime) in [("2\n", true), ("3\n", false)] {
+            fixture.run_git(&format!("config core.trustCtime {trusts_ctime}"));
+            let id = fixture.publish_file("c/w", content);
+            fixture.agent.run_json(&["wait", &id]);
+            sleep_until_next_second();
+            fixture.agent.run_json(&["checkout", &id, "--force"]);
+            fixture.agent.write_file("c/w", "x\n");
+            assert_eq!(fixture.get_status(), " M c/w\n");
+        }
+    });
+}
+
 /// git writes the index that it has read back, unless the checksum of the file has changed.
 #[test]
 fn status_that_spans_a_checkout_does_not_put_the_old_index_back() {

@@ -3,6 +3,7 @@
 mod environments;
 mod git_caches;
 mod model;
+mod settings;
 
 use std::fs;
 use std::path::{Path, PathBuf};
