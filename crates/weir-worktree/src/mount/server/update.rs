@@ -164,12 +164,17 @@ impl<'a> Updater<'a, '_> {
     }
 
     /// Whether the node `id` can take `content` unnoticed: the kernel does not hold it, and a listing shows the same type.
+    /// Within the second of its mtime, only a new inode number tells git that it has changed.
     fn is_reusable(&self, id: NodeId, content: Content) -> bool {
         let is_stored_file =
             |content| matches!(content, Content::Stored(file, _) if file.mode != Mode::Symlink);
+        let second = self.transaction.time / NANOSECONDS_PER_SECOND;
+        let is_older = |content| matches!(content, Content::Stored(_, old) if old.modified / NANOSECONDS_PER_SECOND != second);
         let node = self.transaction.table.get(id);
         is_stored_file(content)
-            && node.is_ok_and(|node| !node.may_be_cached() && is_stored_file(node.content))
+            && node.is_ok_and(|node| {
+                !node.may_be_cached() && is_stored_file(node.content) && is_older(node.content)
+            })
     }
 
     fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {

@@ -88,6 +88,21 @@ fn edit_of_the_same_size_in_the_second_of_a_checkout_is_listed_whether_git_compa
     });
 }
 
+#[test]
+fn restored_file_of_the_same_size_in_the_second_of_a_checkout_is_listed() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        let ids = ["2\n", "3\n"].map(|content| fixture.publish_file("c/new", content));
+        fixture.agent.run_json(&["wait", &ids[1]]);
+        sleep_until_next_second();
+        fixture.agent.run_json(&["checkout", &ids[0]]);
+        fixture
+            .agent
+            .run_json(&["restore", "--from", &ids[1], "c/new"]);
+        assert_eq!(fixture.get_status(), " M c/new\n");
+    });
+}
+
 /// git writes the index that it has read back, unless the checksum of the file has changed.
 #[test]
 fn status_that_spans_a_checkout_does_not_put_the_old_index_back() {
