@@ -32,6 +32,8 @@ Three hubs on tmpfs, at a low rate, on six cores of a busy machine. One run each
 | Before | 2.2; 23.0 | 2.6 | 5.1; 60.6 | 6.9 |
 | After | 2.0; 12.9 | 1.4 | 5.0; 38.1 | 4.1 |
 
+On a quiet machine, in three alternating runs with an fsync of 8 ms, a push then took 12.2 to 12.4 ms and a landing 36.1 to 36.7, where 0.4.0 took 11.8 to 12.3 and 35.3 to 35.4. The slopes were 1.3 and 4.0, against 1.3 and 3.9.
+
 One shared virtual disk overlaps two fsyncs only partly: 430 µs for one, 794 in a row, and 643 together. So the gain is largest where an fsync is mostly a round trip.
 
 **Cost.** A small frame is written twice, a flush wakes one more thread, and the file that is replaced once a second has 132 KiB more. It holds up to two frames of content until then.

@@ -33,16 +33,16 @@ Refusing at the leader is worse than nothing, because every hub has already veri
 
 ## The rule
 
-A push does not say whether it will be landed, and handoffs must not suffer for the landing queue. So a hub refuses, retryably, only the pushes of a connection that itself has 16 unanswered landings.
+A push does not say whether it will be landed, and handoffs must not suffer for the landing queue. So a hub refuses, retryably, only the pushes of a connection that itself has 32 unanswered landings.
 An agent waits for its landing, so it never meets the limit. Only a client that multiplexes many tasks can offer more than the leader decides.
 
-The limit holds only within 250 ms of an outcome on that connection. Without a leader, or while a landing waits for a source that has yet to be pushed, every push goes through.
+The limit holds only within 2 s of an outcome on that connection. Without a leader, or while a landing waits for a source that has yet to be pushed, pushes then go through again.
 
 **Cost.** During a burst of landings, a leaf whose many trees share one token has its pushes delayed. HTTP clients have no such limit.
 
 ## Result
 
-On six cores of a busy machine, shared with the load generator, in one run of 8 s at each rate:
+The first version had a limit of 16, for 250 ms. On six cores of a busy machine, shared with the load generator, in one run of 8 s at each rate:
 
 | Offered | Before | After |
 |---|---|---|
@@ -50,3 +50,15 @@ On six cores of a busy machine, shared with the load generator, in one run of 8 
 | 1,400 | Landings failed after 5 s | 454, 2.0 s |
 
 The tasks that were pushed before the backlog showed still arrive, so it swings between none and about twice the limit.
+
+On a quiet machine, with the hubs on 12 cores, in three alternating runs of 15 s:
+
+| | Offered | Landed a second | Refused | p50, s |
+|---|---|---|---|---|
+| 0.4.0 | 2,160 | 1,685, 1,562, 1,508 | None | 0.7 to 1.6 |
+| The first version | 2,160 | 1,329, 1,261, 1,213 | 31 to 37% | 0.2 to 0.3 |
+| | 4,320 | 953, 1,044, and one run that failed for lack of a leader | 56 and 61% | 5.3 and 3.4 |
+
+**Both targets were missed:** 0.4.0's rate, and 90% of it at twice the load. A task costs the leader 2.6 to 2.9 ms, against 2.2 to 2.5. We had guessed that outcomes never pause for 250 ms.
+A repetition on the busy machine showed the overloaded leader [transferring its role](leader-placement.md), and during such a pause every push was admitted. At the lower rate the queue probably ran empty between swings.
+So the limit and its duration were raised, and an overloaded leader stays. That version has not been measured on the quiet machine.

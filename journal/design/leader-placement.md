@@ -33,6 +33,7 @@ A transfer abandons the running merges, so a leadership that keeps moving would 
 - **A lossy follower** has gaps of 600 ms on one link while another is clean. The first version transferred four times in 20 s for one with 5% loss, and twice more after it had left a lossy leader. A link with late answers now counts as cut off only after 2 s.
 - **One pause of the leader's process** delays one probe on every link, so the longest of ten is left out.
 - **Load follows the role.** A leader whose links were slow from the start waits 10 s, and each transfer doubles a hub's wait. In virtual time that gives at most six transfers in the first minute.
+  That was not enough: an overloaded leader took 74 ms to answer probes, and its one transfer let a backlog of seconds build up. So a leader with 128 unanswered landings does not transfer for speed.
 
 ## Result
 

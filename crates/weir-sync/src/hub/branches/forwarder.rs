@@ -27,9 +27,9 @@ const MINORITY_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a request waits for an election among voters that this hub hears.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection with this many unanswered landings may push nothing more (journal/design/landing-admission.md).
-const MAX_BACKLOG_COUNT: usize = 16;
+const MAX_BACKLOG_COUNT: usize = 32;
 /// That holds for this long after the last outcome of one of them, so landings that are stuck stop no push.
-const BACKLOG_LIFETIME: Duration = Duration::from_millis(250);
+const BACKLOG_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The unanswered landings of one connection.
 #[derive(Default)]

@@ -408,6 +408,10 @@ impl Leading {
         &self.running_jobs
     }
 
+    pub(super) fn count_landings(&self) -> usize {
+        self.landings.len()
+    }
+
     pub(super) fn get_leadership(&self) -> Leadership {
         self.leadership
     }

@@ -25,6 +25,8 @@ const CUT_OFF_DELAY: Duration = Duration::from_millis(450);
 const REACHED_DELAY: Duration = Duration::from_millis(350);
 /// A leader whose round trip to a majority of the voters is below this stays.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(60);
+/// A leader with this many unanswered landings is slow because of its load, which would follow the role.
+const OVERLOADED_LANDING_COUNT: usize = 128;
 /// How many times shorter a successor's round trip must be.
 const SPEEDUP_FACTOR: u32 = 4;
 /// How long a request for reports lasts, and how long a report counts.
@@ -98,6 +100,7 @@ pub(super) struct LinkMonitor {
     tenure: Option<Tenure>,
     recent_transfer_count: u32,
     last_transfer_time: Time,
+    last_overload_time: Option<Time>,
 }
 
 impl LinkMonitor {
@@ -143,12 +146,14 @@ impl LinkMonitor {
         }
     }
 
-    /// Sends the probes that are due, and transfers the leadership if a voter has far better links.
+    /// Sends the probes that are due, and transfers the leadership if a voter has far better links. `landing_count`
+    /// is that of the unanswered landings, if this hub leads.
     pub(super) fn poll(
         &mut self,
         replica: &mut Replica,
         consensus: &mut Consensus,
         mesh: &mut Mesh,
+        landing_count: usize,
     ) {
         let now = replica.now;
         if now < self.next_probe_time {
@@ -169,7 +174,11 @@ impl LinkMonitor {
         }
         self.next_probe_time = now + replica.tuning.heartbeat_interval;
         replica.wake_at(self.next_probe_time);
-        self.judge_leadership(replica, consensus);
+        self.judge_leadership(
+            replica,
+            consensus,
+            landing_count >= OVERLOADED_LANDING_COUNT,
+        );
         self.send_probes(replica, consensus, mesh);
     }
 
@@ -200,7 +209,12 @@ impl LinkMonitor {
         }
     }
 
-    fn judge_leadership(&mut self, replica: &mut Replica, consensus: &mut Consensus) {
+    fn judge_leadership(
+        &mut self,
+        replica: &mut Replica,
+        consensus: &mut Consensus,
+        is_overloaded: bool,
+    ) {
         let now = replica.now;
         let Some(tenure) = &mut self.tenure else {
             return;
@@ -215,6 +229,14 @@ impl LinkMonitor {
         {
             self.report_end_time = now + REPORT_LIFETIME;
         }
+        if is_overloaded {
+            self.last_overload_time = Some(now);
+        }
+        // The probes by which it is judged may have waited behind that load.
+        let is_slow = is_slow
+            && self
+                .last_overload_time
+                .is_none_or(|time| now >= time + 2 * REPORT_LIFETIME);
         if now >= self.last_transfer_time + TRANSFER_LIFETIME {
             self.recent_transfer_count = 0;
         }

@@ -346,8 +346,9 @@ impl Branches {
             );
             leading.redirect_requests(replica, &mut self.mesh);
         }
+        let landing_count = self.leading.as_ref().map_or(0, Leading::count_landings);
         self.links
-            .poll(replica, &mut self.consensus, &mut self.mesh);
+            .poll(replica, &mut self.consensus, &mut self.mesh, landing_count);
         loop {
             self.forwarder
                 .poll(replica, &self.consensus, &mut self.mesh);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_format::Id;
+use weir_sync::JobKind;
 
 use crate::support::{Cluster, seconds};
 
@@ -143,6 +144,24 @@ fn a_leader_stays_if_no_voter_has_better_links() {
         fixture.time_landings(&fixture.leader.clone(), 20.0);
         assert_eq!(fixture.get_term(&fixture.leader), term, "fault {index}");
     }
+}
+
+#[test]
+fn a_slow_leader_with_a_long_queue_stays() {
+    let Fixture {
+        mut cluster,
+        root,
+        leader,
+        ..
+    } = Fixture::start(3);
+    let sources = [(); 128].map(|()| cluster.push_task(&leader, root));
+    cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::Background);
+    for source in sources {
+        cluster.begin_landing(&leader, source);
+    }
+    cluster.network.get_node(&leader).added_latency = seconds(0.05);
+    cluster.run_for(seconds(5.0));
+    assert_eq!(cluster.find_roles(&leader).0, leader);
 }
 
 #[test]
