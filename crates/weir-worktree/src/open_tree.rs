@@ -10,7 +10,7 @@ use crate::Caller;
 use crate::disk::{Disk, FileSystem, Fingerprint};
 use crate::flush::UnsyncedFiles;
 use crate::git::{protect_metadata_directory, query_config, read_global_excludes};
-use crate::index::StatCache;
+use crate::index::{Index, StatCache};
 use crate::journal::{Journal, Phase, Readiness, TreeState};
 use crate::mount::{MountedFiles, is_mounted_tree, read_monotonic_time};
 use crate::scan::{
@@ -93,7 +93,7 @@ impl OpenTree {
             kind,
             disk: Arc::new(disk),
             journal,
-            cache: StatCache::load(&state_directory.path),
+            cache: StatCache::load((!is_mounted).then_some(&state_directory.path)),
             detector,
             exceptions,
             global_excludes: GlobalExcludes::default(),
@@ -183,6 +183,13 @@ impl OpenTree {
     /// Makes the index list the tree of the checked-out manifest, whatever it listed before.
     pub(crate) fn catch_up_index(&mut self, history: &History) -> Result<()> {
         let id = self.state().id;
+        if self.disk.file_system == FileSystem::MountedTree
+            && self.cache.index().manifest().is_none()
+        {
+            self.cache
+                .replace_index(Index::from_tree(history.load_tree(id)?));
+            self.detector.mark_dirty(b"");
+        }
         let changes = self.cache.list_changes_to(history, id)?;
         self.move_index(id, changes.iter().map(|change| (change, None)));
         Ok(())

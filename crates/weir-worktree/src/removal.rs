@@ -1,23 +1,27 @@
 //! Deletes a linked working tree, so that a failure at any point can be followed by another attempt.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use rustix::fs::CWD;
 use weir_os::files::{allow_absence, sync_directory};
+use weir_os::mount_table::MountTable;
 
 use crate::disk::is_mount_point;
 use crate::error::IoContext;
 use crate::links::{LEAF_LINK, REGISTRATION_LINK};
-use crate::mount::is_own_bind_mount;
-use crate::state_directory::STATE_DIRECTORY;
+use crate::mount::{is_own_bind_mount, list_nested_trees};
+use crate::state_directory::{STATE_DIRECTORY, UpdateTag};
 use crate::{Error, Result};
 
 const METADATA_DIRECTORY: &str = ".weir";
 /// Exists once a removal has passed its checks.
 const MARKER_FILE: &str = ".weir/removing";
+/// Holds the removed trees until they are deleted, in the leaf's directory.
+const REMOVED_DIRECTORY: &str = "removed-trees";
 
 /// What lies below a working tree and is not its own.
 #[derive(Debug, Default)]
@@ -35,6 +39,12 @@ impl NestedContent {
     pub fn find(root: &Path) -> Result<Self> {
         let mut content = Self::default();
         let mut directories = vec![root.to_owned()];
+        // The server of a mounted tree searches only its edits.
+        if let Some(tree_roots) = list_nested_trees(root)? {
+            content.tree_roots = tree_roots;
+            content.mount_points = list_mount_points(root)?;
+            directories = vec![root.join(METADATA_DIRECTORY)];
+        }
         while let Some(directory) = directories.pop() {
             match content.search_directory(root, &directory) {
                 Err(error) if error.is_permission_denied() => {
@@ -65,6 +75,17 @@ impl NestedContent {
     }
 }
 
+/// Returns the mount points below the mounted tree at `root`, except its own.
+fn list_mount_points(root: &Path) -> Result<Vec<PathBuf>> {
+    let table_path = Path::new("/proc/thread-self/mountinfo");
+    let text = fs::read(table_path).at_path("read", table_path)?;
+    let table = MountTable::parse(&text).ok_or(io::Error::from(ErrorKind::InvalidData));
+    let table = table.at_path("read", table_path)?;
+    let is_foreign = |path: &&Path| !["", METADATA_DIRECTORY].map(Path::new).contains(path);
+    let paths = table.iterate_mount_points(root).filter(is_foreign);
+    Ok(paths.map(|path| root.join(path)).collect())
+}
+
 /// Returns whether an earlier [`remove_tree`] of `root` did not finish.
 pub fn is_partly_removed(root: &Path) -> Result<bool> {
     let marker_path = root.join(MARKER_FILE);
@@ -74,8 +95,31 @@ pub fn is_partly_removed(root: &Path) -> Result<bool> {
     Ok(root.try_exists().at_path("stat", root)? && list_content(root)?.is_empty())
 }
 
+/// Deletes, on a thread of its own, the trees that [`remove_tree`] has moved into `leaf_directory`.
+pub fn resume_deletions(leaf_directory: &Path) {
+    /// One thread deletes at a time.
+    static LOCK: Mutex<()> = Mutex::new(());
+    let directory = leaf_directory.join(REMOVED_DIRECTORY);
+    let delete_trees = move |directory: PathBuf| {
+        let _guard = LOCK.lock();
+        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+            if let Err(error) = remove_path(&entry.path()) {
+                tracing::warn!(%error, "cannot delete a removed working tree");
+            }
+        }
+    };
+    if fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some()) {
+        // Without the thread, the next removal or daemon deletes them.
+        let thread = std::thread::Builder::new().name("tree-removal".to_owned());
+        let _ = thread.spawn(move || delete_trees(directory));
+    }
+}
+
 /// Deletes `root`, with any read-only directories in it. The tree must have no handle.
-pub fn remove_tree(root: &Path) -> Result<()> {
+///
+/// A process that outlasts the command passes `leaf_directory`. If that is on the same mount, the tree is only moved
+/// there, and deleted in the background.
+pub fn remove_tree(root: &Path, leaf_directory: Option<&Path>) -> Result<()> {
     let content = list_content(root)?;
     if !content.is_empty() {
         let marker_path = root.join(MARKER_FILE);
@@ -83,6 +127,16 @@ pub fn remove_tree(root: &Path) -> Result<()> {
         // The state goes first. Otherwise the files deleted before an interruption would be changes to commit.
         remove_path(&root.join(STATE_DIRECTORY))?;
         sync_directory(&root.join(METADATA_DIRECTORY)).at_path("sync", root)?;
+    }
+    if let Some(leaf_directory) = leaf_directory {
+        let directory = leaf_directory.join(REMOVED_DIRECTORY);
+        let new_path = directory.join(UpdateTag::generate().0.to_string());
+        let mut builder = DirBuilder::new();
+        let created = builder.recursive(true).mode(0o700).create(&directory);
+        if created.and_then(|()| fs::rename(root, new_path)).is_ok() {
+            resume_deletions(leaf_directory);
+            return Ok(());
+        }
     }
     for path in content.iter().chain(&list_last_paths(root)) {
         remove_path(path)?;

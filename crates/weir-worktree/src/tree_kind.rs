@@ -10,7 +10,7 @@ use crate::mount::MountedStat;
 use crate::open_tree::OpenTree;
 use crate::scan::Scope;
 use crate::update::{self, PlannedUpdate};
-use crate::{Result, TreeContext};
+use crate::{Result, TreeContext, TreeState};
 
 /// A commit whose files have been read.
 pub(crate) struct PreparedCommit<'a> {
@@ -60,6 +60,17 @@ pub(crate) trait TreeKind: Send + Sync {
         _tree: &OpenTree,
         _paths: &[&[u8]],
     ) -> Result<Option<Vec<Option<MountedStat>>>> {
+        Ok(None)
+    }
+
+    /// Makes `state` the first checkout of an empty tree, if this kind has a quicker way than an update.
+    /// Returns the count of the files then.
+    fn populate(
+        &self,
+        _tree: &mut OpenTree,
+        _context: TreeContext<'_>,
+        _state: &TreeState,
+    ) -> Result<Option<usize>> {
         Ok(None)
     }
 

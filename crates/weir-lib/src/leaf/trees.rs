@@ -11,7 +11,9 @@ use rustix::process::{Resource, getrlimit};
 use weir_history::History;
 use weir_node::LEAF_DIRECTORY;
 use weir_worktree::mount::{ContentService, find_dead_mount, is_mounted_tree, is_served};
-use weir_worktree::{Options, TreeRegistry, WorkingTree, find_linked_leaf};
+use weir_worktree::{
+    Options, TreeRegistry, WorkingTree, find_linked_leaf, remove_tree, resume_deletions,
+};
 
 use crate::background::start_mount_server;
 use crate::error::PathContext;
@@ -65,6 +67,9 @@ impl TreeCache {
         };
         if !options.is_read_only && ContentService::is_expected(leaf_directory)? {
             cache.start_content_service()?;
+        }
+        if options.background && !options.is_read_only {
+            resume_deletions(leaf_directory);
         }
         Ok(cache)
     }
@@ -177,6 +182,12 @@ impl TreeCache {
     /// Closes the tree at `root` without syncing its files, which are about to be deleted.
     pub fn discard_tree(&self, root: &Path) {
         self.discard_trees(|_, open_tree| open_tree.root == root);
+    }
+
+    /// Deletes the discarded tree at `root`. A daemon frees its files in the background.
+    pub fn delete_tree(&self, root: &Path) -> ApiResult<()> {
+        let leaf_directory = self.options.background.then_some(&*self.leaf_directory);
+        Ok(remove_tree(root, leaf_directory)?)
     }
 
     /// Closes the trees that have been deleted or moved.

@@ -10,7 +10,7 @@ use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
 use weir_worktree::mount::{check_mounting_is_permitted, unmount_tree};
-use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed, remove_tree};
+use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed};
 
 use super::branch::find_start_revision;
 use super::checkout::update_tree;
@@ -380,7 +380,7 @@ fn remove_worktree(
     }
     leaf.trees.discard_tree(&root);
     unmount_tree(&root)?;
-    remove_tree(&root)?;
+    leaf.trees.delete_tree(&root)?;
     registry.unregister_tree(&root);
     Ok(RemoveWorktreeResult {
         directory: root.clone().into(),

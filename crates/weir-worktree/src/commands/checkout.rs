@@ -1,6 +1,7 @@
 //! Checkout and restore.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use weir_format::path::is_within;
 use weir_format::{Id, validate_branch};
@@ -41,6 +42,9 @@ pub(crate) fn checkout(
     validate_branch(branch)?;
 
     let mut update = Update::new(TreeState::new(Some(request.id), branch.to_owned()));
+    if let Some(file_count) = Arc::clone(&tree.kind).populate(tree, context, &update.state)? {
+        return Ok(file_count);
+    }
     update.changes = context.measure("diff", || {
         context.history.diff(tree.state().id, Some(request.id))
     })?;

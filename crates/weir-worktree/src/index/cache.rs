@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use weir_format::{FileState, Id};
-use weir_history::{Change, History};
+use weir_history::{Change, History, Tree};
 
 use super::{Index, IndexEntry, IndexFile, IndexWrite};
 use crate::Result;
@@ -13,14 +13,16 @@ use crate::disk::{FileStat, Fingerprint};
 /// The index, its file, and the files that are known to differ from it.
 pub(crate) struct StatCache {
     index: Index,
-    file: IndexFile,
+    /// A mounted tree has none, since its server knows which files are unedited.
+    file: Option<IndexFile>,
     /// The content that modified and untracked files had at a fingerprint, by path. It is not saved.
     modified_files: HashMap<Vec<u8>, (FileState, Fingerprint)>,
 }
 
 impl StatCache {
-    pub(crate) fn load(state_directory: &Path) -> Self {
-        let (file, index) = IndexFile::load(state_directory);
+    pub(crate) fn load(state_directory: Option<&Path>) -> Self {
+        let (file, index) = state_directory.map(IndexFile::load).unzip();
+        let index = index.unwrap_or_default();
         Self {
             index,
             file,
@@ -34,12 +36,12 @@ impl StatCache {
 
     pub(crate) fn replace_index(&mut self, index: Index) {
         self.index = index;
-        self.file.rewind();
+        self.file.iter_mut().for_each(IndexFile::rewind);
     }
 
     /// Returns the write that saves the index, if it has changed.
     pub(crate) fn prepare_write(&mut self) -> Option<IndexWrite> {
-        self.file.prepare_write(&mut self.index)
+        self.file.as_mut()?.prepare_write(&mut self.index)
     }
 
     /// Returns the changes that make the index list the tree of `id`. An index of an unreadable manifest is dropped.
@@ -82,6 +84,16 @@ impl StatCache {
             }
         }
         self.index.set_manifest(id);
+    }
+
+    /// As [`Self::apply_changes`] without fingerprints, for `changes` that lead to `tree`. The index then shares that.
+    pub(crate) fn move_to_tree(&mut self, tree: Tree, changes: &[Change]) {
+        if !self.modified_files.is_empty() {
+            for change in changes {
+                self.modified_files.remove(&change.path);
+            }
+        }
+        self.index.move_to_tree(tree, changes);
     }
 
     /// Records that `path` held `file` when it had `fingerprint`.

@@ -4,14 +4,13 @@ use std::fs::{self, File};
 use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes};
 use weir_format::limits::MAX_PATH_BYTES;
 use weir_format::{Entry, FormatError, Id};
 
-use super::{Directory, Index, IndexEntry};
+use super::{Directory, Index, IndexEntry, LazyDirectory};
 use crate::disk::Fingerprint;
 use crate::frame::{encode_frame, read_frame};
 use crate::journal::{read_optional_id, write_optional_id};
@@ -162,16 +161,15 @@ fn apply_frame(index: &mut Index, body: Bytes) -> Result<(), FormatError> {
         if entries.is_empty() {
             index.directories.remove(prefix);
         } else {
-            index.directories.insert(
-                prefix.into(),
-                LazyLock::new(Box::new(move || decode_directory(&entries))),
-            );
+            index
+                .directories
+                .insert(prefix.into(), LazyDirectory::from_encoded(entries));
         }
     }
     Ok(())
 }
 
-fn decode_directory(bytes: &[u8]) -> Directory {
+pub(super) fn decode_directory(bytes: &[u8]) -> Directory {
     let mut reader = Reader::new(bytes);
     let mut entries = Vec::new();
     while !reader.is_empty() {

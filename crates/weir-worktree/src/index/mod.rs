@@ -1,20 +1,23 @@
 //! The stat cache: every file of the checked-out manifest, with the fingerprint at which it was last seen unmodified.
 //!
 //! The index is derived data. It is never fsynced, and a lost or stale index costs only time.
+//! That of a mounted tree reads its entries from the decoded manifests, which the leaf's trees share.
 
 mod cache;
 mod file;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
+use bytes::Bytes;
 use weir_format::path::{iterate_ancestors, split_path, to_prefix};
 use weir_format::{FileState, Id};
+use weir_history::{Change, Tree};
 
 pub(crate) use self::cache::StatCache;
-use self::file::IndexFile;
 pub(crate) use self::file::IndexWrite;
+use self::file::{IndexFile, decode_directory};
 use crate::disk::{FileStat, Fingerprint};
 
 /// A tracked file.
@@ -36,7 +39,70 @@ impl IndexEntry {
 pub(crate) type Directory = BTreeMap<Box<[u8]>, IndexEntry>;
 
 /// Opening a tree decodes no directory. A command decodes those that it uses, and a scan does so in parallel.
-type LazyDirectory = LazyLock<Directory, Box<dyn FnOnce() -> Directory + Send>>;
+#[derive(Default)]
+struct LazyDirectory {
+    decoded: OnceLock<Directory>,
+    /// Without this, the entries are in [`Index::tree`].
+    encoded: Option<Bytes>,
+}
+
+impl LazyDirectory {
+    fn from_encoded(bytes: Bytes) -> Self {
+        Self {
+            decoded: OnceLock::new(),
+            encoded: Some(bytes),
+        }
+    }
+
+    fn decode(&self, tree: &Tree, prefix: &[u8]) -> &Directory {
+        self.decoded.get_or_init(|| match &self.encoded {
+            Some(bytes) => decode_directory(bytes),
+            None => iterate_direct_files(tree, prefix)
+                .map(|(name, file)| {
+                    (
+                        name.into(),
+                        IndexEntry {
+                            file,
+                            fingerprint: None,
+                        },
+                    )
+                })
+                .collect(),
+        })
+    }
+
+    fn is_in_tree(&self) -> bool {
+        self.encoded.is_none() && self.decoded.get().is_none()
+    }
+}
+
+impl From<Directory> for LazyDirectory {
+    fn from(directory: Directory) -> Self {
+        Self {
+            decoded: directory.into(),
+            encoded: None,
+        }
+    }
+}
+
+/// Iterates over the name and the state of each file of `tree` that is directly in the directory with `prefix`.
+fn iterate_direct_files<'a>(
+    tree: &'a Tree,
+    prefix: &'a [u8],
+) -> impl Iterator<Item = (&'a [u8], FileState)> {
+    let mut files = tree.iterate_files_from(prefix);
+    std::iter::from_fn(move || {
+        loop {
+            let (path, file) = files.next()?;
+            let name = path.strip_prefix(prefix)?;
+            let Some(length) = memchr::memchr(b'/', name) else {
+                return Some((name, file));
+            };
+            // `0` follows `/`, so this skips the subdirectory.
+            files = tree.iterate_files_from(&[prefix, &name[..length], b"0"].concat());
+        }
+    })
+}
 
 #[derive(Default)]
 pub(crate) struct Index {
@@ -44,6 +110,8 @@ pub(crate) struct Index {
     manifest: Option<Id>,
     /// By directory prefix. A directory with no file directly in it is absent.
     directories: BTreeMap<Box<[u8]>, LazyDirectory>,
+    /// Has the entries of the directories that are neither decoded nor encoded.
+    tree: Tree,
     /// The directories that changed since [`IndexFile::prepare_write`] last ran.
     unsaved_prefixes: BTreeSet<Box<[u8]>>,
 }
@@ -67,17 +135,49 @@ impl Index {
                 .or_default()
                 .extend(run.iter().map(|&((_, name), entry)| (name.into(), entry)));
         }
-        let directories = directories.into_iter().map(|(prefix, entries)| {
-            (
-                prefix.into(),
-                LazyDirectory::new(Box::new(|| entries.into_iter().collect())),
-            )
-        });
+        let directories = directories
+            .into_iter()
+            .map(|(prefix, entries)| (prefix.into(), Directory::from_iter(entries).into()));
         Self {
             manifest: Some(manifest),
             directories: directories.collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the index of `tree`, without fingerprints. It holds only the prefixes itself.
+    pub(crate) fn from_tree(tree: Tree) -> Self {
+        let mut prefixes = Vec::from_iter(tree.iterate_files().map(|(path, _)| split_path(path).0));
+        prefixes.dedup();
+        let directories = prefixes
+            .into_iter()
+            .map(|prefix| (prefix.into(), LazyDirectory::default()));
+        Self {
+            manifest: tree.id(),
+            directories: directories.collect(),
+            tree,
             unsaved_prefixes: BTreeSet::new(),
         }
+    }
+
+    /// Makes this [`Self::from_tree`] of `tree`, to which `changes` lead.
+    fn move_to_tree(&mut self, tree: Tree, changes: &[Change]) {
+        let changes = changes
+            .iter()
+            .filter(|change| change.old.is_none() || change.new.is_none());
+        for prefix in BTreeSet::from_iter(changes.map(|change| split_path(&change.path).0)) {
+            if iterate_direct_files(&tree, prefix).next().is_some() {
+                self.directories
+                    .insert(prefix.into(), LazyDirectory::default());
+            } else {
+                self.directories.remove(prefix);
+            }
+        }
+        for directory in self.directories.values_mut() {
+            *directory = LazyDirectory::default();
+        }
+        self.unsaved_prefixes.clear();
+        (self.manifest, self.tree) = (tree.id(), tree);
     }
 
     pub(crate) fn manifest(&self) -> Option<Id> {
@@ -89,9 +189,14 @@ impl Index {
         self.manifest = manifest;
     }
 
-    pub(crate) fn get(&self, path: &[u8]) -> Option<&IndexEntry> {
+    pub(crate) fn get(&self, path: &[u8]) -> Option<IndexEntry> {
         let (prefix, name) = split_path(path);
-        self.directories.get(prefix)?.get(name)
+        let directory = self.directories.get(prefix)?;
+        if directory.is_in_tree() {
+            let (file, fingerprint) = (self.tree.find_file(path)?, None);
+            return Some(IndexEntry { file, fingerprint });
+        }
+        directory.decode(&self.tree, prefix).get(name).copied()
     }
 
     /// Returns the tracked state of `path`.
@@ -100,7 +205,23 @@ impl Index {
     }
 
     pub(crate) fn get_directory(&self, prefix: &[u8]) -> Option<&Directory> {
-        self.directories.get(prefix).map(LazyLock::force)
+        Some(self.directories.get(prefix)?.decode(&self.tree, prefix))
+    }
+
+    /// Iterates over the names of [`Self::get_directory`], without keeping a copy of a shared directory.
+    pub(crate) fn iterate_names<'a>(
+        &'a self,
+        prefix: &'a [u8],
+    ) -> Box<dyn Iterator<Item = &'a [u8]> + 'a> {
+        if self
+            .directories
+            .get(prefix)
+            .is_some_and(LazyDirectory::is_in_tree)
+        {
+            return Box::new(iterate_direct_files(&self.tree, prefix).map(|(name, _)| name));
+        }
+        let entries = self.get_directory(prefix).into_iter().flatten();
+        Box::new(entries.map(|(name, _)| &**name))
     }
 
     /// Iterates over the prefixes of the directories at and below `prefix` that directly hold a tracked file.
@@ -140,7 +261,12 @@ impl Index {
         if !self.unsaved_prefixes.contains(prefix) {
             self.unsaved_prefixes.insert(prefix.into());
         }
-        match (self.directories.get_mut(prefix), entry) {
+        let directory = self.directories.get_mut(prefix).and_then(|directory| {
+            directory.decode(&self.tree, prefix);
+            directory.encoded = None;
+            directory.decoded.get_mut()
+        });
+        match (directory, entry) {
             (Some(directory), Some(entry)) => match directory.get_mut(name) {
                 Some(existing) => *existing = entry,
                 None => {
@@ -149,8 +275,7 @@ impl Index {
             },
             (None, Some(entry)) => {
                 let directory = Directory::from([(name.into(), entry)]);
-                self.directories
-                    .insert(prefix.into(), LazyLock::new(Box::new(|| directory)));
+                self.directories.insert(prefix.into(), directory.into());
             }
             (Some(directory), None) => {
                 directory.remove(name);

@@ -138,7 +138,7 @@ impl ServerConnection {
                 dirty_paths.insert(root);
             }
             for prefix in index.iterate_directories(&to_prefix(root)) {
-                for (name, _) in index.get_directory(prefix).into_iter().flatten() {
+                for name in index.iterate_names(prefix) {
                     let path = [prefix, name].concat();
                     if !listed_paths.contains(&*path) {
                         dirty_paths.insert(&path);

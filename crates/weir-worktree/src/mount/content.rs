@@ -1,6 +1,8 @@
 //! Supplies the servers of a leaf's mounts with the content of stored files.
 
+use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -14,9 +16,11 @@ use weir_history::{History, HistoryError};
 use weir_os::memory::read_memory_limit;
 
 use super::CONTENT_SOCKET;
+use super::leaf_base::LeafBase;
 use super::listener::Listener;
 use super::objects::ObjectDirectory;
 use super::protocol::{Channel, ContentError, ContentRequest, MAX_SMALL_BLOB_BYTES};
+use super::server::get_descriptor_path;
 use crate::Result;
 use crate::error::IoContext;
 
@@ -39,6 +43,9 @@ pub struct ContentService {
 
 struct Contents {
     history: History,
+    base: LeafBase,
+    /// The paths of `base` lead through it, since the first tree may be mounted or unmounted meanwhile.
+    _leaf_directory: File,
     /// `None` if this process may not create a tmpfs. Each server then receives the bytes.
     objects: Option<ObjectDirectory>,
     /// Each tree asks for those of the files that change on the branch that all follow.
@@ -57,8 +64,11 @@ impl ContentService {
         let capacity_bytes = MAX_OBJECT_BYTES.min(read_memory_limit() / OBJECT_MEMORY_DIVISOR);
         let objects = ObjectDirectory::create(capacity_bytes)
             .inspect_err(|error| tracing::info!(%error, "mounted trees share no content"));
+        let leaf_directory_file = File::open(leaf_directory).at_path("open", leaf_directory)?;
         let contents = Arc::new(Contents {
             history,
+            base: LeafBase::new(&get_descriptor_path(&leaf_directory_file)),
+            _leaf_directory: leaf_directory_file,
             objects: objects.ok(),
             lengths: Mutex::new(LruCache::unbounded()),
         });
@@ -113,6 +123,16 @@ impl Contents {
             ContentRequest::OpenObjects => {
                 let objects = self.objects.as_ref().ok_or(io::ErrorKind::Unsupported)?;
                 channel.send_descriptors(&objects.get_descriptors())
+            }
+            ContentRequest::Base(id) => {
+                let result = self
+                    .base
+                    .prepare_offer(&self.history, id, |id| self.read_length(id));
+                let (files, offer) = result
+                    .inspect_err(|error| tracing::info!(%error, %id, "cannot prepare a base"))
+                    .map_err(io::Error::other)?;
+                channel.send_descriptors(&files.each_ref().map(AsFd::as_fd))?;
+                channel.send_message(&offer)
             }
             ContentRequest::DecodeBlobs(ids) => {
                 let lengths = ids.iter().map(|&id| {

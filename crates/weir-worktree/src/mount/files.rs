@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use weir_format::path::is_reserved;
 use weir_format::{FileState, Id, Reference};
 use weir_history::{Change, HistoryError};
 use weir_os::process::get_umask;
@@ -22,9 +23,10 @@ use crate::index::Index;
 use crate::journal::{Findings, Phase, Transition, WriteProgress};
 use crate::open_tree::OpenTree;
 use crate::scan::{ChangeDetector, Scope};
+use crate::state_directory::UpdateTag;
 use crate::tree_kind::{PreparedCommit, TreeKind};
 use crate::update::{PathState, PlannedUpdate, list_overrides, store_commit, store_manifest};
-use crate::{Error, Result, TreeContext};
+use crate::{Error, Result, TreeContext, TreeState};
 
 pub(crate) struct MountedFiles {
     connection: Arc<ServerConnection>,
@@ -90,6 +92,70 @@ impl TreeKind for MountedFiles {
         paths: &[&[u8]],
     ) -> Result<Option<Vec<Option<MountedStat>>>> {
         read_stats(&self.connection, &tree.disk, paths)
+    }
+
+    fn populate(
+        &self,
+        tree: &mut OpenTree,
+        context: TreeContext<'_>,
+        state: &TreeState,
+    ) -> Result<Option<usize>> {
+        let (Some(id), None, None) = (state.id, tree.state().id, &tree.state().merge) else {
+            return Ok(None);
+        };
+        let is_metadata = |path: &[u8]| {
+            path.split(|&byte| byte == b'/')
+                .next()
+                .is_some_and(is_reserved)
+        };
+        if self.connection.version == 0
+            || !context.foreign_paths.iter().all(|path| is_metadata(path))
+            || !self
+                .list_dirty_paths(tree)?
+                .iterate_roots()
+                .all(is_metadata)
+        {
+            return Ok(None);
+        }
+        let files = context.history.load_tree(id)?;
+        let tag = UpdateTag::generate();
+        let transition = Transition {
+            to: Some(id),
+            progress: WriteProgress::Writing { tag },
+            ..Transition::default()
+        };
+        context.measure("sync", || {
+            tree.journal
+                .begin_transition(state.clone(), transition, |previous| Phase::Updating {
+                    previous,
+                })
+        })?;
+        let request = UpdateRequest {
+            marker: Marker::Update(tag.0),
+            ..create_update_request(tree, context)
+        };
+        let request = ControlRequest::Populate(id, request);
+        let (index, result) = run_concurrently(
+            || context.measure("index", || Index::from_tree(files)),
+            || context.measure("files", || self.connection.send_request(&request)),
+        );
+        let result = result.and_then(|file_count| {
+            tree.cache.replace_index(index);
+            let end_time = tree.state_directory.read_clock()?;
+            tree.journal.finish_transition(end_time, |_| true)?;
+            Ok(file_count)
+        });
+        let Err(error) = result else {
+            return result.map(Some);
+        };
+        match self.recover(tree, context) {
+            Ok(()) if tree.state() == state => {
+                Ok(Some(context.history.load_tree(id)?.iterate_files().count()))
+            }
+            // An update needs no base, and reports its own errors.
+            Ok(()) => Ok(None),
+            Err(_) => Err(Error::UpdateIncomplete(Box::new(error))),
+        }
     }
 
     fn execute_update(
@@ -192,8 +258,18 @@ impl MountedFiles {
             _ => ControlRequest::UpdateSince(tree.command_start_time, request),
         };
         // No path of `changes` becomes dirty. If the server fails, the recovery moves the index back.
-        let changes = update.changes.iter().map(|change| (change, None));
-        let move_index = || tree.cache.apply_changes(update.state.id, changes, |_| {});
+        let new_files = update
+            .new_manifest
+            .is_none()
+            .then(|| context.history.load_tree(update.state.id));
+        let new_files = new_files.transpose()?;
+        let move_index = || match new_files {
+            Some(files) => tree.cache.move_to_tree(files, &update.changes),
+            None => {
+                let changes = update.changes.iter().map(|change| (change, None));
+                tree.cache.apply_changes(update.state.id, changes, |_| {})
+            }
+        };
         let ((), result) = run_concurrently(
             || context.measure("index", move_index),
             || context.measure("files", || self.send_update(&request)),

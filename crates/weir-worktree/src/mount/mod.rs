@@ -5,10 +5,12 @@
 //! disk. It reads stored content from the [`ContentService`] of whichever process owns the leaf. That process
 //! sends it updates, asks it for the edited paths, and reads those through the mount as any program does.
 
+mod base_file;
 mod connection;
 mod content;
 mod export;
 mod files;
+mod leaf_base;
 mod listener;
 mod lost_stores;
 mod objects;
@@ -16,8 +18,12 @@ mod protocol;
 mod server;
 mod stats;
 
+use std::ffi::OsStr;
 use std::fs::File;
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
 
 use self::connection::ServerConnection;
 pub use self::content::ContentService;
@@ -75,6 +81,23 @@ pub(crate) fn is_own_bind_mount(root: &Path, path: &Path) -> Result<bool> {
     Ok(path == root.join(".weir") && is_mounted_tree(root)?)
 }
 
+/// Returns the roots of the trees below `root`, if a server that can list them has mounted it here.
+pub(crate) fn list_nested_trees(root: &Path) -> Result<Option<Vec<PathBuf>>> {
+    let connection = ServerConnection::open_with_version(root).ok();
+    let Some(connection) =
+        connection.filter(|connection| connection.version > 0 && is_tree_attached(root))
+    else {
+        return Ok(None);
+    };
+    let paths: Vec<Bytes> = connection.send_request(&ControlRequest::ListNestedTrees)?;
+    Ok(Some(
+        paths
+            .iter()
+            .map(|path| root.join(OsStr::from_bytes(path)))
+            .collect(),
+    ))
+}
+
 /// Unmounts the tree at `root` if it is mounted, and returns when its server has stopped. Its edits stay.
 pub fn unmount_tree(root: &Path) -> Result<()> {
     if let Ok(connection) = ServerConnection::open(root) {
@@ -89,4 +112,16 @@ pub fn unmount_tree(root: &Path) -> Result<()> {
 /// Detaches the mount at `root`, if its server has ended without doing so.
 pub fn detach_dead_mount(root: &Path) -> Result<()> {
     server::detach_dead_mount(root).at_path("unmount", root)
+}
+
+/// Makes the manifest `id` the base of the leaf, as an earlier tree would.
+#[cfg(test)]
+pub(crate) fn write_leaf_base(
+    leaf_directory: &Path,
+    history: &weir_history::History,
+    id: weir_format::Id,
+) {
+    let read_length = |id| Ok(history.repository().read_blob_length(id)? as u64);
+    let base = leaf_base::LeafBase::new(leaf_directory);
+    base.prepare_offer(history, id, read_length).unwrap();
 }

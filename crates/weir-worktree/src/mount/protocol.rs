@@ -57,6 +57,11 @@ pub(super) enum ControlRequest {
     UpdateSince(u64, UpdateRequest),
     /// Is answered with the [`StoredStat`] of each of these paths that is a stored file.
     ReadStats(Vec<Bytes>),
+    /// Gives an empty tree the files of this manifest, from the leaf's base. The request has no changes. Is answered
+    /// with the count of the files.
+    Populate(Id, UpdateRequest),
+    /// Is answered with the paths of the directories below the root that have a `.weir`.
+    ListNestedTrees,
 }
 
 /// The state, inode number, size and attributes of a stored file.
@@ -139,6 +144,18 @@ pub(super) enum ContentRequest {
     OpenObjects,
     /// As `Lengths`, and makes an object of the first blob and of each small one, if they are intact.
     DecodeBlobs(Vec<Id>),
+    /// Is answered with the descriptors of a [base](super::base_file) near this manifest and of its copy, and then with
+    /// a [`BaseOffer`]. After a failure the connection is closed.
+    Base(Id),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BaseOffer {
+    pub checksum: u64,
+    /// That of the manifest.
+    pub file_count: usize,
+    /// From the base to the manifest.
+    pub changes: Vec<FileChange>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -179,7 +179,7 @@ impl BackingFiles {
 }
 
 /// Returns a path of the open `file` that does not lead through the mount.
-pub(super) fn get_descriptor_path(file: &impl AsRawFd) -> PathBuf {
+pub(in crate::mount) fn get_descriptor_path(file: &impl AsRawFd) -> PathBuf {
     format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
 }
 

@@ -5,23 +5,27 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rustix::io::Errno;
 use serde::Serialize;
 use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_path, to_prefix};
-use weir_format::{FileState, Mode};
+use weir_format::{FileState, Id, Mode};
 use weir_os::files::allow_absence;
 use weir_os::threads::run_concurrently;
 
-use super::Shared;
+use super::backing::get_descriptor_path;
+use super::base::{BaseRecord, install_base_files, load_base_file};
 use super::invalidation::StaleCaches;
 use super::nodes::{Content, NodeId, NodeTable, Operation, ROOT, compute_offset};
 use super::requester::Requester;
-use super::state::State;
-use super::update::{UpdateError, apply_changes, write_inline_files};
+use super::state::{State, Transaction};
+use super::update::{UpdateError, apply_changes, create_directory_attributes, write_inline_files};
 use super::volume::{Volume, to_file_mode};
 use super::writeback::{collect_dirty_pages, expose_unobserved_writes};
+use super::{METADATA_DIRECTORY, Shared};
+use crate::mount::base_file::BaseFile;
 use crate::mount::protocol::{
-    Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION, StoredStat,
-    UpdateRequest,
+    BaseOffer, Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION,
+    StoredStat, UpdateRequest,
 };
 use crate::scan::Scope;
 
@@ -49,6 +53,26 @@ pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Resu
             answer_update(shared, channel, &request, start_time)
         }
         ControlRequest::ReadStats(paths) => send_result(channel, Ok(read_stats(volume, &paths))),
+        ControlRequest::Populate(id, request) => {
+            let _guard = shared.update_lock.lock();
+            let offer = prepare_base(shared, id);
+            if channel.is_closed() {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            send_result(
+                channel,
+                offer.and_then(|offer| populate(shared, offer, request)),
+            )
+        }
+        ControlRequest::ListNestedTrees => {
+            let table = &volume.state.lock().table;
+            let is_directory = |id| table.get(id).is_ok_and(|node| node.content.is_directory());
+            let name = METADATA_DIRECTORY.as_bytes();
+            let mut ids = table.list_parents_of(name);
+            ids.retain(|&id| id != ROOT && table.find_child(id, name).is_some_and(is_directory));
+            let paths = ids.into_iter().filter_map(|id| table.find_path(id));
+            send_result(channel, Ok(Vec::from_iter(paths.map(Bytes::from))))
+        }
         ControlRequest::GetVersion => send_result(channel, Ok(PROTOCOL_VERSION)),
         ControlRequest::ReleaseEdits(marker, files) => {
             let _guard = shared.update_lock.lock();
@@ -76,7 +100,7 @@ fn answer_update(
     if channel.is_closed() {
         return Err(io::ErrorKind::ConnectionAborted.into());
     }
-    send_result(channel, run_update(shared, request, start_time))
+    send_result(channel, run_update(shared, request, start_time, |_| Ok(())))
 }
 
 fn send_result(channel: &Channel, result: io::Result<impl Serialize>) -> io::Result<()> {
@@ -119,11 +143,11 @@ fn list_files(
         let node = state.table.get(id)?;
         if let Content::Stored(file, _) = node.content {
             listing.files.push((path, Some(file)));
-        } else if node.count_entries() == 0 || is_metadata(&path) || opaque_paths.contains(&path) {
+        } else if node.entry_count == 0 || is_metadata(&path) || opaque_paths.contains(&path) {
             listing.files.push((path, None));
         } else {
             let prefix = to_prefix(&path);
-            for entry in node.iterate_entries() {
+            for entry in state.table.iterate_entries(id, 0) {
                 pending_nodes.push(([&prefix, entry.name].concat().into(), entry.node));
             }
         }
@@ -167,16 +191,57 @@ fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
     ids.iter().map(|&id| read_stat(id?)).collect()
 }
 
-/// Returns the path that was not as expected, if there is one.
+/// Has the leaf prepare a base near the manifest `id`, and links its files.
+fn prepare_base(shared: &Shared, id: Id) -> io::Result<(BaseFile, BaseOffer)> {
+    if shared.volume.state.lock().table.has_base() {
+        return Err(Errno::EXIST.into());
+    }
+    let (files, offer) = shared.volume.store.request_base(id)?;
+    install_base_files(&shared.directory, files)?;
+    let file = load_base_file(&get_descriptor_path(&shared.directory), offer.checksum)?;
+    Ok((file, offer))
+}
+
+/// Gives an empty tree the base `file` with the changes of `offer`, as one update. Returns the count of its files.
+fn populate(
+    shared: &Shared,
+    (file, offer): (BaseFile, BaseOffer),
+    mut request: UpdateRequest,
+) -> io::Result<usize> {
+    request.changes = offer.changes;
+    let set_base = |transaction: &mut Transaction<'_>| {
+        if !(transaction.table.iterate_entries(ROOT, 0)).all(|entry| is_reserved(entry.name)) {
+            return Err(Errno::NOTEMPTY.into());
+        }
+        let attributes = create_directory_attributes(&shared.volume, transaction, request.umask)?;
+        let record = BaseRecord {
+            checksum: offer.checksum,
+            id_offset: transaction.table.last_id,
+            directory_attributes: attributes,
+            umask: request.umask,
+        };
+        transaction.table.next_base_file = Some(file);
+        transaction.apply_operation(Operation::SetBase(Some(record)))?;
+        transaction.update_directory_times(ROOT)
+    };
+    match run_update(shared, &request, u64::MAX, set_base)? {
+        None => Ok(offer.file_count),
+        Some(_) => Err(Errno::IO.into()),
+    }
+}
+
+/// Applies `prepare` and `request` as one transaction. Returns the path that was not as expected, if there is one.
 fn run_update(
     shared: &Shared,
     request: &UpdateRequest,
     start_time: u64,
+    prepare: impl FnOnce(&mut Transaction<'_>) -> io::Result<()>,
 ) -> io::Result<Option<Bytes>> {
     let volume = &shared.volume;
     let inline_ids = write_inline_files(volume, request)?;
     let mut state = volume.state.lock();
     let result = state.run_transaction(|transaction| {
+        prepare(transaction)?;
         apply_changes(volume, transaction, request, start_time, &inline_ids)?;
         Ok(StaleCaches::list(transaction))
     });

@@ -140,7 +140,7 @@ fn check_is_removable(table: &NodeTable, id: NodeId, expects_directory: bool) ->
     match (node.content.is_directory(), expects_directory) {
         (true, false) => Err(Errno::ISDIR.into()),
         (false, true) => Err(Errno::NOTDIR.into()),
-        _ if node.count_entries() == 0 => Ok(()),
+        _ if node.entry_count == 0 => Ok(()),
         _ => Err(Errno::NOTEMPTY.into()),
     }
 }

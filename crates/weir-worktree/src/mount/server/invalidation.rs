@@ -10,7 +10,7 @@ use weir_os::threads::{get_core_count, map_on_threads};
 
 use super::Shared;
 use super::mounting::run_isolated;
-use super::nodes::{NodeId, Operation};
+use super::nodes::{NodeId, Operation, ROOT};
 use super::requester::Requester;
 use super::state::{State, Transaction};
 
@@ -71,6 +71,14 @@ impl StaleCaches {
             unlinked_ids: Vec::new(),
         };
         for inverse in transaction.inverses() {
+            if let Operation::SetBase(_) = inverse {
+                caches.inodes.insert(ROOT);
+                let entries = transaction.table.iterate_entries(ROOT, 0);
+                let new_entries = entries.filter(|entry| find_cached_node(entry.node).is_none());
+                caches
+                    .entries
+                    .extend(new_entries.map(|entry| (ROOT, entry.name.into(), false)));
+            }
             if let Operation::SetEntry { parent, name, node } = inverse
                 && let Some(directory) = find_cached_node(*parent)
             {

@@ -62,10 +62,7 @@ pub(super) fn list_directory(
     let volume = &shared.volume;
     let max_count = reply.remaining_capacity() / MIN_LISTED_ENTRY_BYTES;
     let list_entries = |table: &NodeTable| {
-        let entries = table
-            .get(id)
-            .into_iter()
-            .flat_map(|node| node.iterate_entries_after(offset));
+        let entries = table.iterate_entries(id, offset);
         // `git clean -ffdx` would empty `.weir`, which here also holds `.git` and all edits.
         Vec::from_iter(
             entries

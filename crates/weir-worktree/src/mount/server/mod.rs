@@ -3,6 +3,7 @@
 //! | In `.weir/mount/` | Holds |
 //! |---|---|
 //! | `nodes`, `nodes.copy` | The [`log`] of every inode and directory entry |
+//! | `base`, `base.copy` | The [`base`], to which the log is relative |
 //! | `files/NUMBER` | The [`backing`] file of an edit |
 //! | `mappable` | The ids of the [`mappable`] files |
 //! | `lost-stores-NUMBER` | A [report](super::lost_stores) of those of a killed server |
@@ -13,6 +14,7 @@
 
 mod access;
 mod backing;
+mod base;
 mod control;
 mod entries;
 mod fuse;
@@ -46,7 +48,8 @@ use fuser::{BackgroundSession, Notifier, Session, SessionACL};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use weir_os::files::sync_directory;
 
-use self::backing::{BACKING_DIRECTORY, get_descriptor_path, to_attributes};
+pub(super) use self::backing::get_descriptor_path;
+use self::backing::{BACKING_DIRECTORY, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::locks::FileLocks;
 use self::log::NodeLog;
@@ -235,6 +238,13 @@ impl MountServer {
             drop(session);
             if has_collected_pages {
                 shared.mappable_files.delete_log()?;
+            }
+            // Half of the tests then load a rewritten log.
+            #[cfg(test)]
+            if !shared.is_passthrough_enabled() {
+                let mut state = volume.state.lock();
+                let operations = state.table.list_operations();
+                state.log.rewrite(&operations)?;
             }
             volume.sync_log()
         };

@@ -42,13 +42,16 @@ impl Searches {
 /// Returns the blobs that a search is likely to read after the file `id`.
 pub(super) fn list_next_blobs(table: &NodeTable, id: NodeId) -> Option<Vec<Id>> {
     let node = table.get(id).ok()?;
-    let directory = table.get(node.parent).ok().filter(|node| node.was_listed)?;
+    table
+        .get(node.parent)
+        .ok()
+        .filter(|directory| directory.was_listed)?;
     // A search may visit a directory in either order.
-    let earlier_entries = directory
-        .iterate_entries()
+    let earlier_entries = table
+        .iterate_entries(node.parent, 0)
         .take_while(|entry| entry.offset < node.offset);
-    let entries = directory
-        .iterate_entries_after(node.offset)
+    let entries = table
+        .iterate_entries(node.parent, node.offset)
         .chain(earlier_entries);
     let blob_ids = entries.take(MAX_FILES_PER_BATCH).filter_map(|entry| {
         match table.get(entry.node).ok()?.content {

@@ -13,6 +13,7 @@ use weir_os::files::allow_absence;
 
 use super::access::RejectedRequests;
 use super::backing::{BACKING_DIRECTORY, BackingFiles, to_nanoseconds};
+use super::base::load_base_file;
 use super::invalidation::UnsettledDirectories;
 use super::log::NodeLog;
 use super::native::import_native_directories;
@@ -23,12 +24,16 @@ use crate::scan::Scope;
 /// After this many changes without a listing, the next one has the whole tree.
 const MAX_UNREPORTED_CHANGE_COUNT: usize = 50_000;
 
+const LOG_BYTES_PER_NODE: u64 = 100;
+
 pub(super) struct State {
     pub table: NodeTable,
     pub log: NodeLog,
     /// The backing files that may be deleted once the log is durable. Until then a power loss can bring them back.
     pub unused_backing_ids: Vec<BackingId>,
     pub unsettled_directories: UnsettledDirectories,
+    /// About the length of the log after a rewrite.
+    pub compact_log_length: u64,
     pub rejected_requests: RejectedRequests,
     pub searches: Searches,
     /// The edits that a process may have changed since the last listing without the kernel's noticing: through a
@@ -44,6 +49,9 @@ impl State {
         let log = NodeLog::open(directory, |operations| {
             let mut unlinked_ids = Vec::new();
             for operation in operations {
+                if let Operation::SetBase(Some(record)) = operation {
+                    table.next_base_file = Some(load_base_file(directory, record.checksum)?);
+                }
                 if let Some(Operation::SetEntry { node, .. }) = table.apply_operation(operation)? {
                     unlinked_ids.extend(node);
                 }
@@ -85,6 +93,7 @@ impl State {
             .filter(|&(_, content)| has_writer(content));
         let mut state = Self {
             unobserved_ids: written_nodes.map(|(id, _)| id).collect(),
+            compact_log_length: table.count_nodes() as u64 * LOG_BYTES_PER_NODE,
             table,
             log,
             unused_backing_ids: Vec::new(),
@@ -219,7 +228,14 @@ impl Transaction<'_> {
         name: &[u8],
         node: Option<NodeId>,
     ) -> io::Result<()> {
-        let directory = self.table.get(parent)?;
+        self.update_directory_times(parent)?;
+        let name = name.into();
+        self.apply_operation(Operation::SetEntry { parent, name, node })
+    }
+
+    /// Fails unless `id` is a directory that has not been removed.
+    pub(super) fn update_directory_times(&mut self, id: NodeId) -> io::Result<()> {
+        let directory = self.table.get(id)?;
         let (Content::Directory(attributes), 1..) = (directory.content, directory.link_count)
         else {
             return Err(Errno::NOENT.into());
@@ -230,10 +246,9 @@ impl Transaction<'_> {
                 changed: self.time,
                 ..attributes
             };
-            self.set_content(parent, Content::Directory(attributes))?;
+            self.set_content(id, Content::Directory(attributes))?;
         }
-        let name = name.into();
-        self.apply_operation(Operation::SetEntry { parent, name, node })
+        Ok(())
     }
 
     pub(super) fn create_node(

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::num::NonZeroUsize;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,10 +21,12 @@ use super::backing::get_descriptor_path;
 use super::requester::Requester;
 use crate::mount::CONTENT_SOCKET;
 use crate::mount::objects::SharedObjects;
-use crate::mount::protocol::{Channel, ContentError, ContentRequest};
+use crate::mount::protocol::{BaseOffer, Channel, ContentError, ContentRequest};
 
 /// A read fails with `EIO` after this long without an answer.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// A new base reads the length of every file.
+const BASE_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A daemon is started only after this long, so that `daemon stop` sees the leaf's lock free.
 const DAEMON_START_DELAY: Duration = Duration::from_millis(100);
@@ -163,6 +166,14 @@ impl StoreClient {
         let request = ContentRequest::DecodeBlobs(ids.to_vec());
         let reply: Result<_, ContentError> = self.exchange_messages(&request, should_stop)?;
         reply.map_err(|error| io::Error::other(error.message))
+    }
+
+    /// Returns the two files of a base near the manifest `id`.
+    pub(super) fn request_base(&self, id: Id) -> io::Result<([OwnedFd; 2], BaseOffer)> {
+        let mut channel = self.connect()?;
+        channel.stream().set_read_timeout(Some(BASE_TIMEOUT))?;
+        channel.send_message(&ContentRequest::Base(id))?;
+        Ok((channel.receive_descriptors()?, channel.receive_message()?))
     }
 
     fn read_layout(&self, requester: Requester, content: Reference) -> io::Result<Layout> {

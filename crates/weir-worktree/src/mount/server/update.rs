@@ -59,6 +59,31 @@ pub(super) fn write_inline_files(
     Ok(ids)
 }
 
+pub(super) fn create_directory_attributes(
+    volume: &Volume,
+    transaction: &Transaction<'_>,
+    umask: u32,
+) -> io::Result<Attributes> {
+    let root_attributes = volume.stat_node(transaction.table, ROOT)?.attributes;
+    Ok(Attributes {
+        permissions: get_permissions(Mode::Executable, umask),
+        user_id: root_attributes.user_id,
+        group_id: root_attributes.group_id,
+        modified: transaction.time,
+        changed: transaction.time,
+    })
+}
+
+/// Returns the attributes of a file that an update writes, from those of its new directories.
+pub(super) fn derive_file_attributes(directory: Attributes, mode: Mode, umask: u32) -> Attributes {
+    Attributes {
+        permissions: get_permissions(mode, umask),
+        // git compares whole seconds, and then sees every edit.
+        changed: directory.changed - NANOSECONDS_PER_SECOND,
+        ..directory
+    }
+}
+
 fn get_permissions(mode: Mode, umask: u32) -> u16 {
     match mode {
         Mode::File => 0o666 & !umask as u16,
@@ -75,18 +100,11 @@ pub(super) fn apply_changes(
     start_time: u64,
     inline_ids: &InlineIds,
 ) -> Result<(), UpdateError> {
-    let root_attributes = volume.stat_node(transaction.table, ROOT)?.attributes;
     let mut updater = Updater {
         volume,
         request,
         start_time,
-        directory_attributes: Attributes {
-            permissions: get_permissions(Mode::Executable, request.umask),
-            user_id: root_attributes.user_id,
-            group_id: root_attributes.group_id,
-            modified: transaction.time,
-            changed: transaction.time,
-        },
+        directory_attributes: create_directory_attributes(volume, transaction, request.umask)?,
         transaction,
         last_directory: (b"", ROOT),
     };
@@ -147,12 +165,11 @@ impl<'a> Updater<'a, '_> {
             None => return Ok(self.transaction.set_entry(parent, name, None)?),
             Some(NewFile::Inline(..)) => Content::Edited(inline_ids[&change.path]),
             Some(NewFile::Stored(file)) => {
-                let attributes = Attributes {
-                    permissions: get_permissions(file.mode, self.request.umask),
-                    // git compares whole seconds, and then sees every edit.
-                    changed: self.transaction.time - NANOSECONDS_PER_SECOND,
-                    ..self.directory_attributes
-                };
+                let attributes = derive_file_attributes(
+                    self.directory_attributes,
+                    file.mode,
+                    self.request.umask,
+                );
                 Content::Stored(file, attributes)
             }
         };
@@ -223,7 +240,7 @@ impl<'a> Updater<'a, '_> {
             if !self.is_directory(id)? {
                 return Ok(false);
             }
-            for entry in self.transaction.table.get(id)?.iterate_entries() {
+            for entry in self.transaction.table.iterate_entries(id, 0) {
                 entries.push((id, entry.name.to_vec()));
                 pending_ids.push(entry.node);
             }
@@ -240,13 +257,13 @@ impl<'a> Updater<'a, '_> {
                 continue;
             };
             let node = self.transaction.table.get(id)?;
-            let is_empty =
-                matches!(node.content, Content::Directory(_)) && node.count_entries() == 0;
+            let is_empty = matches!(node.content, Content::Directory(_)) && node.entry_count == 0;
             if !is_empty || self.request.kept_directory == Some(id) {
                 break;
             }
+            let parent = node.parent;
             self.transaction
-                .set_entry(node.parent, split_path(ancestor).1, None)?;
+                .set_entry(parent, split_path(ancestor).1, None)?;
         }
         Ok(())
     }

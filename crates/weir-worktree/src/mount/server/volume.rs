@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, symlink};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -17,10 +18,10 @@ use super::requester::Requester;
 use super::state::State;
 use super::store_client::StoreClient;
 
-/// The log is rewritten when it exceeds this, plus [`MAX_LOG_BYTES_PER_NODE`] for each node.
-const MIN_REWRITTEN_LOG_BYTES: u64 = 4 << 20;
-/// About four times what a node takes in a new log.
-const MAX_LOG_BYTES_PER_NODE: u64 = 384;
+/// The log of an idle tree is rewritten when it exceeds this, plus twice its length after the last rewrite.
+const MIN_REWRITTEN_LOG_BYTES: u64 = 1 << 20;
+/// A rewrite delays requests, so that of a tree in use may grow this many times as long.
+const BUSY_LOG_FACTOR: u64 = 4;
 
 pub(super) struct Volume {
     /// It is never held during a read of the store, which may wait for a daemon that needs the mount to start.
@@ -31,6 +32,8 @@ pub(super) struct Volume {
     pub passthrough_ended: Condvar,
     /// Is held during each sync of the log.
     sync_lock: Mutex<()>,
+    /// That at the last [`Self::free_disk_space`].
+    last_log_length: AtomicU64,
 }
 
 /// The result of a `stat`.
@@ -61,6 +64,7 @@ impl Volume {
             store,
             passthrough_ended: Condvar::new(),
             sync_lock: Mutex::new(()),
+            last_log_length: AtomicU64::new(0),
         }
     }
 
@@ -393,10 +397,13 @@ impl Volume {
         }
         let _guard = self.sync_lock.lock();
         let mut state = self.state.lock();
-        let node_count = state.table.count_nodes() as u64;
-        if state.log.length() > MIN_REWRITTEN_LOG_BYTES + node_count * MAX_LOG_BYTES_PER_NODE {
+        let length = state.log.length();
+        let is_idle = self.last_log_length.swap(length, Ordering::Relaxed) == length;
+        let max_length = MIN_REWRITTEN_LOG_BYTES + 2 * state.compact_log_length;
+        if length > max_length * if is_idle { 1 } else { BUSY_LOG_FACTOR } {
             let operations = state.table.list_operations();
             state.log.rewrite(&operations)?;
+            state.compact_log_length = state.log.length();
         }
         Ok(())
     }

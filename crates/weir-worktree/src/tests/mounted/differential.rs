@@ -16,6 +16,7 @@ use weir_format::{Id, Mode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{MOUNTS_TREES, run_mounted};
+use crate::mount::write_leaf_base;
 use crate::tests::fixture::{Files, Fixture, remove_overlapping};
 use crate::tests::operation::{Command, get_seed_count};
 
@@ -63,7 +64,16 @@ impl Side {
             }
             ids.push(fixture.store_files(None, &files));
         }
-        fixture.checkout(ids[2]).unwrap();
+        if fixture.mount.is_some() {
+            let base_id = ids[seed as usize % 3];
+            write_leaf_base(&fixture.get_path(".weir"), &fixture.history, base_id);
+        }
+        let file_count = fixture.checkout(ids[2]).unwrap();
+        assert_eq!(file_count, files.len());
+        assert_eq!(
+            fixture.get_path(".weir/mount/base").exists(),
+            fixture.mount.is_some()
+        );
         Self {
             descriptors: [None, None],
             fixture,

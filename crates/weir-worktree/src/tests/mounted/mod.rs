@@ -127,7 +127,6 @@ repeat_on_mounts! {
     detection::a_tracked_file_in_an_ignored_directory_is_watched,
     detection::ignore_rules_follow_git_and_weirignore_takes_precedence,
     detection::a_special_file_is_never_opened_or_committed,
-    detection::a_damaged_index_changes_no_answer,
     ignore_rules::the_excludes_of_git_apply_with_the_lowest_precedence_and_their_changes_are_seen,
     ignore_rules::files_stay_untracked_when_a_checkout_removes_their_rule,
     ignore_rules::tracked_files_that_a_rule_matches_follow_their_directory,

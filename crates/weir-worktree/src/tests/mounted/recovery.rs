@@ -170,3 +170,49 @@ fn a_revert_whose_manifest_cannot_be_stored_is_undone() {
         assert_eq!(fixture.get_status_lines(), [""; 0]);
     });
 }
+
+#[test]
+fn each_copy_of_the_base_repairs_the_other() {
+    run_mounted(|| {
+        let files = [("a/b/c", "1"), ("a/b.c", "2"), ("a/bc/d", "3"), ("e", "")];
+        let mut fixture = Fixture::with_files(false, &files);
+        for (name, is_deleted) in [
+            ("base", false),
+            ("base.copy", true),
+            ("base", true),
+            ("base.copy", false),
+        ] {
+            fixture.mount = None;
+            let path = fixture.get_path(format!(".weir/mount/{name}"));
+            let mut bytes = fs::read(&path).unwrap();
+            fs::remove_file(&path).unwrap();
+            if !is_deleted {
+                *bytes.last_mut().unwrap() ^= 1;
+                fs::write(&path, bytes).unwrap();
+            }
+            fixture.reopen();
+            assert_eq!(fixture.read_disk(), make_files(&files));
+        }
+    });
+}
+
+#[test]
+fn a_first_checkout_shows_its_files_after_lookups_and_without_a_base() {
+    run_mounted(|| {
+        for has_base in [true, false] {
+            let mut fixture = Fixture::new(false);
+            let files = make_files(&[("d/file", "1"), ("file", "2")]);
+            let id = fixture.store_files(None, &files);
+            assert!(!fixture.get_path("d/file").exists() && !fixture.get_path("file").exists());
+            assert!(fixture.read_disk().is_empty());
+            if !has_base {
+                fs::create_dir(fixture.get_path(".weir/mount-base.new")).unwrap();
+            }
+            assert_eq!(fixture.checkout(id).unwrap(), 2);
+            assert_eq!(fs::read(fixture.get_path("file")).unwrap(), b"2");
+            assert_eq!(fixture.read_disk(), files);
+            assert_eq!(fixture.get_path(".weir/mount/base").exists(), has_base);
+            assert_eq!(fixture.get_status_lines(), [""; 0]);
+        }
+    });
+}

@@ -513,6 +513,53 @@ fn stores_through_a_mapping_of_an_edit_outlast_a_killed_server() {
 }
 
 #[test]
+fn trees_share_a_base_and_removal_spares_a_nested_tree_and_empties_the_leaf() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let leaf = cluster.clone_agent("leaf", &["--mount"]);
+    let agents = ["first", "second"].map(|name| {
+        leaf.write_file("d/file", name);
+        leaf.commit_and_push("Rewrite the file");
+        leaf.run_json(&["worktree", "add", "--mount", &format!("../{name}")]);
+        Agent::new(cluster.get_root().join(name), name)
+    });
+    let read_inode = |agent: &Agent| {
+        agent
+            .directory
+            .join(".weir/mount/base")
+            .metadata()
+            .unwrap()
+            .ino()
+    };
+    assert_eq!(read_inode(&agents[0]), read_inode(&agents[1]));
+    assert_eq!(
+        agents.each_ref().map(|agent| agent.read_file("d/file")),
+        ["first", "second"]
+    );
+
+    agents[0].write_file("d/nested/.weir/file", "");
+    let error = leaf
+        .try_json(&["worktree", "remove", "../first"])
+        .expect_error(1, "invalid_state");
+    assert!(
+        error["message"]
+            .as_str()
+            .unwrap()
+            .contains("first/d/nested"),
+        "{error}"
+    );
+    leaf.run_json(&["worktree", "remove", "../first", "--force"]);
+    leaf.run_json(&["worktree", "remove", "../second"]);
+    assert!(agents.iter().all(|agent| !agent.directory.exists()));
+    wait_until("the removed trees are deleted", || {
+        let entries = fs::read_dir(leaf.directory.join(".weir/removed-trees"));
+        entries.unwrap().next().is_none()
+    });
+}
+
+#[test]
 fn tree_that_only_a_sandbox_has_mounted_is_listed() {
     if !can_mount_trees() {
         return;
