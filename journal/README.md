@@ -18,6 +18,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [blame](design/blame.md) | Blame |
 | [blob-deltas](design/blob-deltas.md) | Blob deltas or whole blobs |
 | [cancelled-commits](design/cancelled-commits.md) | `push` compares git's refs with those that weir wrote, and reads no reflog |
+| [cheap-trees](design/cheap-trees.md) | A mounted tree that costs only its changes |
 | [checking-landings](design/checking-landings.md) | Checking landings |
 | [checkout-writes](design/checkout-writes.md) | How a checkout writes a file |
 | [closed-heads](design/closed-heads.md) | Closed heads that cost nothing |
@@ -118,6 +119,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [scoped-fetches](design/scoped-fetches.md) | What a scoped leaf fetches, and from whom |
 | [scoped-leaves](design/scoped-leaves.md) | Syncing part of a repository |
 | [scrub-rate](design/scrub-rate.md) | The scrub's rate |
+| [shared-content](design/shared-content.md) | One copy of the content for a leaf's mounted trees |
 | [showing-tips](design/showing-tips.md) | When a committed tip may be shown |
 | [simulator](design/simulator.md) | The simulator |
 | [sites](design/sites.md) | Voters in several sites |

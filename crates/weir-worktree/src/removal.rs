@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rustix::fs::CWD;
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 use weir_os::files::{allow_absence, sync_directory};
 use weir_os::mount_table::MountTable;
 
@@ -22,6 +24,8 @@ const METADATA_DIRECTORY: &str = ".weir";
 const MARKER_FILE: &str = ".weir/removing";
 /// Holds the removed trees until they are deleted, in the leaf's directory.
 const REMOVED_DIRECTORY: &str = "removed-trees";
+/// The nice value of a thread that frees what a removed tree held.
+pub(crate) const LOWEST_PRIORITY: i32 = 19;
 
 /// What lies below a working tree and is not its own.
 #[derive(Debug, Default)]
@@ -102,6 +106,8 @@ pub fn resume_deletions(leaf_directory: &Path) {
     let directory = leaf_directory.join(REMOVED_DIRECTORY);
     let delete_trees = move |directory: PathBuf| {
         let _guard = LOCK.lock();
+        // This thread only gets the CPU time that commands leave.
+        let _ = setpriority_process(Some(gettid()), LOWEST_PRIORITY);
         for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
             if let Err(error) = remove_path(&entry.path()) {
                 tracing::warn!(%error, "cannot delete a removed working tree");

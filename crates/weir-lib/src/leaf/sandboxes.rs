@@ -26,7 +26,7 @@ use weir_os::files::{
 use weir_sync::{Request, Response};
 use weir_worktree::mount::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_served, is_tree_attached,
-    prepare_private_view, read_device, unmount_tree,
+    prepare_private_view, read_device, unmount_deleted_tree, unmount_tree,
 };
 
 use super::Leaf;
@@ -221,7 +221,7 @@ impl SandboxedTree {
         let state = std::mem::replace(&mut *self.mount_state.lock(), MountState::Removed);
         let was_mounted = state != MountState::Unknown;
         self.leaf.trees.discard_tree(&self.root);
-        unmount_tree(&self.root)?;
+        unmount_deleted_tree(&self.root)?;
         detach_exports(&self.directory)?;
         allow_absence(remove_untrusted_directory(&self.home)).with_path(&self.home)?;
         if was_mounted {

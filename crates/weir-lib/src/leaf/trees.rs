@@ -186,7 +186,7 @@ impl TreeCache {
 
     /// Deletes the discarded tree at `root`. A daemon frees its files in the background.
     pub fn delete_tree(&self, root: &Path) -> ApiResult<()> {
-        let leaf_directory = self.options.background.then_some(&*self.leaf_directory);
+        let leaf_directory = (self.leaf_directory.as_deref()).filter(|_| self.options.background);
         Ok(remove_tree(root, leaf_directory)?)
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
-use weir_worktree::mount::{check_mounting_is_permitted, unmount_tree};
+use weir_worktree::mount::{check_mounting_is_permitted, unmount_deleted_tree};
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed};
 
 use super::branch::find_start_revision;
@@ -379,7 +379,7 @@ fn remove_worktree(
         require_no_lost_work(&session, context)?;
     }
     leaf.trees.discard_tree(&root);
-    unmount_tree(&root)?;
+    unmount_deleted_tree(&root)?;
     leaf.trees.delete_tree(&root)?;
     registry.unregister_tree(&root);
     Ok(RemoveWorktreeResult {

@@ -100,9 +100,21 @@ pub(crate) fn list_nested_trees(root: &Path) -> Result<Option<Vec<PathBuf>>> {
 
 /// Unmounts the tree at `root` if it is mounted, and returns when its server has stopped. Its edits stay.
 pub fn unmount_tree(root: &Path) -> Result<()> {
-    if let Ok(connection) = ServerConnection::open(root) {
+    stop_server(root, ControlRequest::Unmount)
+}
+
+/// As [`unmount_tree`], for a tree that is deleted next. The server's process ends a moment later.
+pub fn unmount_deleted_tree(root: &Path) -> Result<()> {
+    stop_server(root, ControlRequest::Discard)
+}
+
+fn stop_server(root: &Path, request: ControlRequest) -> Result<()> {
+    if let Ok(connection) = ServerConnection::open_with_version(root) {
         let directory = File::open(root.join(MOUNT_DIRECTORY)).at_path("unmount", root)?;
-        connection.send_request::<()>(&ControlRequest::Unmount)?;
+        connection.send_request::<()>(&match connection.version {
+            0 => ControlRequest::Unmount,
+            _ => request,
+        })?;
         // The server holds this lock.
         directory.lock().at_path("unmount", root)?;
     }

@@ -62,6 +62,8 @@ pub(super) enum ControlRequest {
     Populate(Id, UpdateRequest),
     /// Is answered with the paths of the directories below the root that have a `.weir`.
     ListNestedTrees,
+    /// As `Unmount`, for a tree that is deleted. The server lets the kernel free its caches only afterwards.
+    Discard,
 }
 
 /// The state, inode number, size and attributes of a stored file.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -81,7 +82,9 @@ pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Resu
             }
             send_result(channel, release_edits(volume, marker, files))
         }
-        ControlRequest::Unmount => {
+        request @ (ControlRequest::Unmount | ControlRequest::Discard) => {
+            let is_discarded = matches!(request, ControlRequest::Discard);
+            shared.is_discarded.store(is_discarded, Ordering::Relaxed);
             send_result(channel, Ok(()))?;
             shared.request_stop();
             Ok(())

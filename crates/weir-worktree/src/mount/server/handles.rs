@@ -19,12 +19,13 @@ use fuser::{BackingId as Registration, FopenFlags, INodeNo, LockOwner, LockType,
 use parking_lot::MutexGuard;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
+use weir_format::path::split_path;
 use weir_format::{Id, Kind};
 
 use super::Shared;
 use super::access::{Access, begin_access, end_access};
 use super::locks::LockRequest;
-use super::nodes::{Content, NodeId, Operation};
+use super::nodes::{Content, NodeId};
 use super::requester::Requester;
 use super::searches::list_next_blobs;
 use super::state::State;
@@ -198,13 +199,9 @@ fn split_node(state: &mut State, id: NodeId) -> io::Result<()> {
     let Some(path) = state.table.find_path(id).filter(|_| node.link_count > 0) else {
         return Ok(());
     };
-    let new_id = state.run_transaction(|transaction| {
-        let new_id = transaction.table.allocate_id();
-        transaction.set_content(new_id, content)?;
-        let (name, node) = (weir_format::path::split_path(&path).1.into(), Some(new_id));
-        transaction.apply_operation(Operation::SetEntry { parent, name, node })?;
-        io::Result::Ok(new_id)
-    })?;
+    let name = split_path(&path).1;
+    let new_id =
+        state.run_transaction(|transaction| transaction.replace_node(parent, name, content))?;
     state.table.get_mut(new_id)?.io_mode.first_id = Some(first_id);
     state.table.get_mut(id)?.was_replaced = true;
     Ok(())

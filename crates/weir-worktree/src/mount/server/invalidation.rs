@@ -10,7 +10,7 @@ use weir_os::threads::{get_core_count, map_on_threads};
 
 use super::Shared;
 use super::mounting::run_isolated;
-use super::nodes::{NodeId, Operation, ROOT};
+use super::nodes::{Content, NodeId, Operation, ROOT};
 use super::requester::Requester;
 use super::state::{State, Transaction};
 
@@ -51,7 +51,10 @@ impl UnsettledDirectories {
 pub(super) struct StaleCaches {
     /// Each entry's directory and name, and whether a revalidation of it may be in flight.
     entries: Vec<(NodeId, Box<[u8]>, bool)>,
+    /// The directories whose listings have changed, and the files whose link counts have.
     inodes: BTreeSet<NodeId>,
+    /// The directories in which an entry has changed.
+    directories: foldhash::HashSet<NodeId>,
     /// The nodes that have lost an entry.
     unlinked_ids: Vec<NodeId>,
 }
@@ -68,11 +71,18 @@ impl StaleCaches {
         let mut caches = Self {
             entries: Vec::new(),
             inodes: BTreeSet::new(),
+            directories: Default::default(),
             unlinked_ids: Vec::new(),
         };
         for inverse in transaction.inverses() {
+            // A directory whose listing changes gets new times.
+            if let Operation::Define(id, Content::Directory(_)) = *inverse
+                && find_cached_node(id).is_some()
+            {
+                caches.inodes.insert(id);
+            }
             if let Operation::SetBase(_) = inverse {
-                caches.inodes.insert(ROOT);
+                caches.directories.insert(ROOT);
                 let entries = transaction.table.iterate_entries(ROOT, 0);
                 let new_entries = entries.filter(|entry| find_cached_node(entry.node).is_none());
                 caches
@@ -82,7 +92,7 @@ impl StaleCaches {
             if let Operation::SetEntry { parent, name, node } = inverse
                 && let Some(directory) = find_cached_node(*parent)
             {
-                caches.inodes.insert(*parent);
+                caches.directories.insert(*parent);
                 caches.unlinked_ids.extend(node);
                 // A file's other names show its link count.
                 caches.inodes.extend(
@@ -120,11 +130,11 @@ impl StaleCaches {
             of_unknown_threads,
         } = &mut state.unsettled_directories;
         let mut ids: BTreeSet<NodeId> = of_unknown_threads
-            .extract_if(.., |id| self.inodes.contains(id))
+            .extract_if(.., |id| self.directories.contains(id))
             .collect();
         ids.extend(
             by_thread
-                .extract_if(|_, id| self.inodes.contains(id))
+                .extract_if(|_, id| self.directories.contains(id))
                 .map(|(_, id)| id),
         );
         ids.into_iter()

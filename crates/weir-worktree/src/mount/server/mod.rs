@@ -46,6 +46,8 @@ use std::time::Duration;
 
 use fuser::{BackgroundSession, Notifier, Session, SessionACL};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 use weir_os::files::sync_directory;
 
 pub(super) use self::backing::get_descriptor_path;
@@ -67,11 +69,14 @@ use self::writeback::collect_dirty_pages;
 use super::listener::Listener;
 use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, is_served};
 use crate::error::IoContext;
+use crate::removal::LOWEST_PRIORITY;
 use crate::{Error, Result, find_linked_leaf};
 
 const METADATA_DIRECTORY: &str = ".weir";
 const STAGING_DIRECTORY: &str = "staging";
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// The daemon detaches the other mounts of a deleted tree meanwhile.
+const DISCARD_DELAY: Duration = Duration::from_millis(200);
 /// How often, and how many times, a new server checks for another that is starting or stopping.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_LOCK_ATTEMPT_COUNT: usize = 6000;
@@ -85,6 +90,8 @@ struct Shared {
     update_lock: parking_lot::Mutex<()>,
     /// Whether the kernel has agreed to passthrough.
     has_passthrough: AtomicBool,
+    /// Whether the tree is being deleted.
+    is_discarded: AtomicBool,
     stop_sender: Sender<()>,
     /// The locked `.weir/mount`, opened beneath the mount.
     directory: File,
@@ -151,6 +158,7 @@ impl MountServer {
             notifier: OnceLock::new(),
             update_lock: Default::default(),
             has_passthrough: AtomicBool::new(false),
+            is_discarded: AtomicBool::new(false),
             stop_sender,
             directory,
         });
@@ -220,6 +228,9 @@ impl MountServer {
             }
         }
         drop(listener);
+        // Whoever drops the last reference to the mount frees its inodes, which takes a second after a search.
+        let is_discarded = shared.is_discarded.load(Ordering::Relaxed);
+        let last_reference = is_discarded.then(|| open_path(&shared.find_root()?));
         let detach = || -> io::Result<()> {
             let root = shared.find_root()?;
             // The mount may be gone already.
@@ -254,6 +265,10 @@ impl MountServer {
             .directory
             .unlock()
             .in_operation("unlock", MOUNT_DIRECTORY.as_bytes())?;
+        if last_reference.is_some() {
+            std::thread::sleep(DISCARD_DELAY);
+            let _ = setpriority_process(Some(gettid()), LOWEST_PRIORITY);
+        }
         result
     }
 }

@@ -132,7 +132,6 @@ impl Node {
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "it is only ever on the stack")]
 pub(super) enum NodeRef<'a> {
     InMemory(&'a Node),
     OfBase(Node),

@@ -251,6 +251,20 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Gives an entry a new node of the same type. Its directory keeps its times, as when a file is overwritten.
+    pub(super) fn replace_node(
+        &mut self,
+        parent: NodeId,
+        name: &[u8],
+        content: Content,
+    ) -> io::Result<NodeId> {
+        let id = self.table.allocate_id();
+        self.set_content(id, content)?;
+        let (name, node) = (name.into(), Some(id));
+        self.apply_operation(Operation::SetEntry { parent, name, node })?;
+        Ok(id)
+    }
+
     pub(super) fn create_node(
         &mut self,
         parent: NodeId,

@@ -10,7 +10,7 @@ use weir_format::Mode;
 use weir_format::path::{iterate_ancestors, split_path, to_path};
 
 use super::backing::NANOSECONDS_PER_SECOND;
-use super::nodes::{Attributes, BackingId, Content, NodeId, Operation, ROOT};
+use super::nodes::{Attributes, BackingId, Content, Node, NodeId, Operation, ROOT};
 use super::state::Transaction;
 use super::volume::Volume;
 use crate::mount::protocol::{ExpectedFile, FileChange, NewFile, UpdateRequest};
@@ -173,25 +173,28 @@ impl<'a> Updater<'a, '_> {
                 Content::Stored(file, attributes)
             }
         };
-        match old_id.filter(|&id| self.is_reusable(id, content)) {
-            Some(id) => self.transaction.set_content(id, content)?,
+        let is_stored_file =
+            |content| matches!(content, Content::Stored(file, _) if file.mode != Mode::Symlink);
+        let old_node = old_id
+            .map(|id| self.transaction.table.get(id))
+            .transpose()?;
+        let old_node =
+            old_node.filter(|node| is_stored_file(node.content) && is_stored_file(content));
+        // A listing shows the same name and type, so the kernel keeps that of the directory.
+        match old_id.zip(old_node.map(|node| self.is_reusable(&node))) {
+            Some((id, true)) => self.transaction.set_content(id, content)?,
+            Some((_, false)) => _ = self.transaction.replace_node(parent, name, content)?,
             None => _ = self.transaction.create_node(parent, name, content)?,
         }
         Ok(())
     }
 
-    /// Whether the node `id` can take `content` unnoticed: the kernel does not hold it, and a listing shows the same type.
-    /// Within the second of its mtime, only a new inode number tells git that it has changed.
-    fn is_reusable(&self, id: NodeId, content: Content) -> bool {
-        let is_stored_file =
-            |content| matches!(content, Content::Stored(file, _) if file.mode != Mode::Symlink);
+    /// Whether the stored file `node` can take new content unnoticed. Within the second of its mtime, only a new inode
+    /// number tells git that it has changed.
+    fn is_reusable(&self, node: &Node) -> bool {
         let second = self.transaction.time / NANOSECONDS_PER_SECOND;
-        let is_older = |content| matches!(content, Content::Stored(_, old) if old.modified / NANOSECONDS_PER_SECOND != second);
-        let node = self.transaction.table.get(id);
-        is_stored_file(content)
-            && node.is_ok_and(|node| {
-                !node.may_be_cached() && is_stored_file(node.content) && is_older(node.content)
-            })
+        !node.may_be_cached()
+            && matches!(node.content, Content::Stored(_, old) if old.modified / NANOSECONDS_PER_SECOND != second)
     }
 
     fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {

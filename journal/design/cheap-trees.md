@@ -1,0 +1,39 @@
+# A mounted tree that costs only its changes
+
+## Problem
+
+A mounted tree writes no file, but `worktree add` listed all 60,000 in the daemon and in the server. That took 0.4 to 0.7 s, 12 MB of disk for the log, its copy and the index, and 51 MB of memory.
+`worktree remove` walked the tree through FUSE to look for nested trees, which took 2.4 to 3.0 s, and 17 s after a search had invalidated the attributes. After `unmount` it took 95 ms. A plain tree was deleted before the command returned.
+
+## The server's nodes
+
+| Option | Verdict |
+|---|---|
+| Smaller nodes and a shorter log | Not built. I estimated 150 ms, and 20 MB each of memory and disk with `.git`, which leaves no margin |
+| Ask the daemon for each directory at its first use | A tree could not be listed without a daemon, and a checkout of 4,800 files touches 3,200 of the 5,000 directories |
+| A shared table, of which a directory is copied at its first change | The same 3,200 |
+| **A shared table, with single entries on top** | Chosen |
+
+The base has one fixed record for each node, with the children of a directory in the order of a listing, so the server maps it and decodes nothing. It has the sizes too, which saves a request to the daemon for each directory.
+A node is in memory only while it differs from the base or the kernel holds it.
+
+`main` moves several times a second, so no two trees start at one manifest. The leaf keeps one base, and a new tree applies the diff from it in the same transaction. A new base is written once that diff exceeds a sixth of the files.
+Two transitions, first to the base and then to the target, needed less code, but a crash between them would have left a commit that nobody asked for.
+
+The tree has hard links to the base and to a copy, so it depends on no manifest that `reclone` may drop, and damage to one file loses nothing, as with the log. If the leaf's first tree is mounted, its `.weir` is a bind mount and `link` fails.
+The server then opens the file by its handle on its own mount. Where that is not permitted, it copies 10 MB.
+
+## The daemon's index
+
+A mounted tree needs no fingerprints of unedited files, so its index now holds only the prefixes of its directories, and reads entries from the decoded manifests that the leaf's trees share. It has no file.
+
+## Checkouts
+
+A replaced file used to give its directory new times, and so invalidated the listing. The next search then asked for each such directory again, which made the kernel look every file up twice, so that the next checkout had to
+invalidate entries instead of expiring them. Now only an added or deleted entry does that. The price is that `readdir` can report a file's earlier inode number.
+
+## Removal
+
+The server knows every directory named `.weir`, and the mount table has the mount points. Whoever drops the last reference to a mount frees its inodes, so the server keeps one until the command has finished.
+A daemon renames the tree into the leaf, and deletes it at the lowest priority. The next daemon finishes what a killed one left. A tree on another mount is deleted in place, since a hidden directory beside it would be the user's to clean up.
+
