@@ -62,3 +62,4 @@ On a quiet machine, with the hubs on 12 cores, in three alternating runs of 15 s
 **Both targets were missed:** 0.4.0's rate, and 90% of it at twice the load. A task costs the leader 2.6 to 2.9 ms, against 2.2 to 2.5. We had guessed that outcomes never pause for 250 ms.
 A repetition on the busy machine showed the overloaded leader [transferring its role](leader-placement.md), and during such a pause every push was admitted. At the lower rate the queue probably ran empty between swings.
 So the limit and its duration were raised, and an overloaded leader stays. That version has not been measured on the quiet machine.
+On four cores of the busy one, in one run each at 600 and 1,200 offered, it landed 441 and 340 a second, against 439 and 337. So the rate did not change, and only the p99 at 1,200 fell, from 6.7 to 3.2 s.
