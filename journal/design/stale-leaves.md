@@ -58,3 +58,29 @@ The profile showed more waste after the download, where it delays the checkout b
 | The gate looked up every new blob in index pages that were not cached | 6% | It remembers the blobs that arrive while much is missing |
 | The search for absent references ran before the last replies were promoted, and found none | 6% | It stays suspended until then |
 | The last checkpoint was older than the promotion, so the next start repeated that, as would every start from an image | 10% of a jump | A checkpoint follows it |
+
+Our first rule remembered blobs while 64 references had a watcher. One large manifest has exactly that many until its first blob arrives, so it gained nothing; a test of the lookups showed that. The gate now starts at the first full window.
+These three changes were not timed apart.
+
+## A full cache
+
+The cache of clones was emptied when it was full, which at 40 changed files a second we estimate at every half hour. The next jump or clone then paid the cold price. Each entry now has the period of its last use,
+where a period is 12 MiB of insertions, and a full cache keeps the last three periods' entries. A read writes that number once in a period, so jobs still do not contend. No run so far has filled the cache, so the gain is not measured.
+
+## The result
+
+`weir-bench cold-receivers` on a quiet machine, in three runs with one seed each for both versions. The versions ran at the same time on separate cores, and changed places in the second run; they shared the disk.
+The new version also has the spliced git index, and updates `.git` within every command.
+
+| Receiver | Until `git status`, s: 0.5.0 | New | The hub's CPU, s: 0.5.0 | New |
+|---|---|---|---|---|
+| First stale leaf | 6.8, 7.8, 8.1 | 7.8, 7.4, 8.5 | 5.9, 5.1, 5.7 | 3.1, 2.7, 3.4 |
+| Second stale leaf | 8.0, 6.9, 7.7 | 5.4, 5.9, 6.9 | 5.4, 4.3, 3.9 | 0.65, 0.70, 0.63 |
+| First clone | 12.8, 10.8, 14.2 | 8.0, 6.5, 9.4 | 2.5, 1.8, 2.7 | 2.4, 1.9, 2.4 |
+| Second clone | 9.7, 10.3, 9.4 | 8.8, 6.9, 10.2 | 0.80, 0.66, 0.75 | **1.26, 0.80, 1.19** |
+
+- **A stale leaf hardly waits less.** With eight idle cores the hub was not its bottleneck. The gain is for a busy hub, which gives such work a quarter of its cores; that case was not run.
+- A pull alone took 1.7 to 3.2 s on the busy machine. We have not profiled the rest, which is writing 30,000 files and packing them for git.
+- **A repeated clone cost the hub more.** Its CPU is counted until the checkout returns, which now includes git's pack and takes 1.5 to 5.6 s longer, and an idle hub used about 0.04 s a second. That explains only part of it.
+- A cold cache costs an index lookup, a `mincore` and a read for each record, with no single peak in the profile. Filling the cache as landings arrive would move that off the receiver's path.
+- The effect of a herd of clones on other agents was not measured: the one run of `fleet overload --concurrent-clones 17` exceeded its time limit, set-up included.
