@@ -7,6 +7,7 @@ mod detection;
 mod git_directory;
 mod mount;
 mod report;
+mod search;
 mod tools;
 mod writes;
 
@@ -40,6 +41,8 @@ enum Benchmark {
     GitDirectory(git_directory::Options),
     /// Compares plain files with a mounted tree. It needs permission to mount.
     Mount(mount::Options),
+    /// Times a search of a plain tree with and without a daemon, and the commands after it. It needs ripgrep.
+    Search(search::Options),
     /// Times the ways to replace a file's content, and to make many files durable.
     Writes(writes::Options),
 }
@@ -61,6 +64,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             git_directory::run_benchmark(&options, &directory, seed)
         }
         Benchmark::Mount(options) => mount::run_benchmark(&options, &directory, seed),
+        Benchmark::Search(options) => search::run_benchmark(&options, &directory, seed),
         Benchmark::Writes(options) => writes::run_benchmark(&options, &directory, seed),
     }?;
     println!(
