@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use rustix::net::Shutdown;
 use weir_fsmonitor::protocol::{REPLY_TIMEOUT, Reply, Request, SOCKET_NAME, encode_identity};
@@ -97,11 +98,47 @@ fn serve_queries(listener: &UnixListener, shared: &Shared) {
     }
 }
 
-fn serve_query(mut stream: &UnixStream, shared: &Shared) -> io::Result<()> {
-    stream.set_read_timeout(Some(REPLY_TIMEOUT))?;
-    stream.set_write_timeout(Some(REPLY_TIMEOUT))?;
+/// A stream whose reads and writes all end within [`REPLY_TIMEOUT`], so that a slow client cannot keep the tree open.
+struct BoundedStream<'a> {
+    stream: &'a UnixStream,
+    deadline: Instant,
+}
+
+impl<'a> BoundedStream<'a> {
+    fn new(stream: &'a UnixStream) -> Self {
+        let deadline = Instant::now() + REPLY_TIMEOUT;
+        Self { stream, deadline }
+    }
+
+    /// A socket refuses a timeout of zero with an error.
+    fn get_timeout(&self) -> Option<Duration> {
+        Some(self.deadline.saturating_duration_since(Instant::now()))
+    }
+}
+
+impl Read for BoundedStream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream.set_read_timeout(self.get_timeout())?;
+        self.stream.read(buffer)
+    }
+}
+
+impl Write for BoundedStream<'_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.stream.set_write_timeout(self.get_timeout())?;
+        self.stream.write(buffer)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn serve_query(stream: &UnixStream, shared: &Shared) -> io::Result<()> {
     let mut bytes = Vec::new();
-    stream.take(MAX_REQUEST_BYTES).read_to_end(&mut bytes)?;
+    BoundedStream::new(stream)
+        .take(MAX_REQUEST_BYTES)
+        .read_to_end(&mut bytes)?;
     let request = Request::decode(&bytes).ok_or(io::ErrorKind::InvalidData)?;
     let root_path = Path::new(OsStr::from_bytes(request.root_path));
     let mount_points = select_mount_points(request.mount_table, root_path)?;
@@ -115,7 +152,7 @@ fn serve_query(mut stream: &UnixStream, shared: &Shared) -> io::Result<()> {
     shared.schedule.lock().handle_command_finished(&tree);
     shared.schedule_changed.notify_one();
     drop(tree);
-    stream.write_all(&reply.ok_or(io::ErrorKind::Unsupported)?.encode())
+    BoundedStream::new(stream).write_all(&reply.ok_or(io::ErrorKind::Unsupported)?.encode())
 }
 
 /// Returns `None` if the caller is in another directory, or if the tree's changes are unknown.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use weir_gitdir::GitDirectory;
@@ -12,6 +13,9 @@ use weir_worktree::{find_git_directory, protect_metadata_directory};
 use super::git_packs::MaintenanceScheduler;
 use super::git_update::convert_git_error;
 use crate::{ApiResult, PathContext};
+
+/// How long closing a sandboxed tree waits for the maintenance of its packs.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The `.git` of one working tree. A command holds the lock while it uses the tree.
 pub(super) struct GitEntry {
@@ -70,6 +74,17 @@ impl GitDirectories {
         for entry in entries.into_values() {
             if let Some(mut open) = entry.directory.lock().take() {
                 entry.maintain_packs(&mut open);
+            }
+        }
+    }
+
+    /// As [`Self::close_all`], for a directory in which a sandbox can block a read for ever. The maintenance stays due.
+    pub(super) fn abandon_all(&self) {
+        let entries = std::mem::take(&mut *self.entries.lock());
+        for entry in entries.into_values() {
+            if let Some(mut directory) = entry.directory.try_lock_for(ABANDON_TIMEOUT) {
+                *directory = None;
+                entry.maintenance.wait_until_idle(ABANDON_TIMEOUT);
             }
         }
     }

@@ -102,6 +102,13 @@ pub(super) struct MaintenanceScheduler {
     run_lock: Mutex<()>,
 }
 
+impl MaintenanceScheduler {
+    /// Returns once no maintenance is running, or after `timeout`.
+    pub(super) fn wait_until_idle(&self, timeout: Duration) {
+        drop(self.run_lock.try_lock_for(timeout));
+    }
+}
+
 impl GitEntry {
     /// Follows each update of `directory`, which is this entry's. A thread that this one starts has its restrictions.
     pub(super) fn schedule_maintenance(

@@ -235,7 +235,11 @@ impl Leaf {
     }
 
     fn close_trees(&self) {
-        self.git_directories.close_all();
+        if self.is_sandboxed() {
+            self.git_directories.abandon_all();
+        } else {
+            self.git_directories.close_all();
+        }
         self.restore_token_file();
         self.trees.release_all();
     }

@@ -163,6 +163,11 @@ fn a_write_carries_the_content_of_another_outbox_and_waits_for_its_commits() {
             outcome.get_text()
         );
     }
+    // A hub could otherwise fetch the content over the connection of `refused`.
+    host.revoke_token("refused");
+    wait_until("the hubs have closed the connection", || {
+        refused.try_json("status").exit_status != Some(0)
+    });
     other.run_script(&format!(
         "weir checkout main --new-branch second; {write_files}"
     ));

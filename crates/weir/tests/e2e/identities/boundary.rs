@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
+use rustix::fs::{Mode, OFlags};
 use serde_json::json;
 use weir_format::limits::{MAX_COMMAND_FRAME_BYTES, MAX_SANDBOX_CONNECTION_COUNT};
 
 use super::support::{Host, Sandbox};
 use crate::support::socket::SocketClient;
-use crate::support::{CommandExt, collect_field, wait_until};
+use crate::support::{CommandExt, TEST_TIMEOUT, collect_field, wait_until};
 
 fn check_is_working(host: &Host, sandbox: &Sandbox, token_name: &str) {
     let content = rand::random::<u64>().to_string();
@@ -61,6 +63,12 @@ fn a_sandbox_sees_no_state_and_cannot_change_its_weir_directory() {
     command.args(["--mount", "sh", "-c", script]);
     command.args([&sandbox.directory, &target, &host.list_private_roots()[0]]);
     command.run().expect_success();
+
+    // The daemon's view has the writable `.weir`, which Landlock does not protect.
+    let other = host.add_sandbox("other");
+    other.run_script("rm -rf .git/logs; ln -s ../.weir/public .git/logs; echo 1 > file");
+    other.try_json("commit -m Change");
+    assert!(!other.directory.join(".weir/HEAD").exists());
 
     let outcome = sandbox.try_json("diff -- ../leaf");
     outcome.expect_error(1, "invalid_path");
@@ -331,4 +339,46 @@ fn floods_malformed_requests_and_deep_directories_affect_only_their_tree() {
     host.remove_sandbox(&sandbox, &["--force"]).expect_success();
     check_is_working(&host, &other, "other");
     assert_eq!(host.leaf.get_daemon_pid(), daemon_pid);
+}
+
+#[test]
+fn a_tree_that_blocks_the_daemon_on_a_fifo_stops_no_other_tree_and_can_be_removed() {
+    let Some(host) = Host::start() else { return };
+    let [sandbox, other] = ["agent", "other"].map(|name| host.add_sandbox(name));
+    // The maintenance of the packs, which follows a commit, opens these.
+    sandbox.run_script(
+        "echo 1 > file; weir commit -m Change
+        for path in .git/objects/pack/*; do rm -f $path; mkfifo $path; done",
+    );
+    check_is_working(&host, &other, "other");
+    // The request to git's hook never ends.
+    let mut stream = UnixStream::connect(other.directory.join(".weir/fsmonitor.sock")).unwrap();
+    let writer = std::thread::spawn(move || {
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        while stream.write_all(b" ").is_ok() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    });
+    host.leaf.run_json(&["daemon", "stop"]);
+    writer.join().unwrap();
+    host.leaf.run_json(&["daemon", "start"]);
+    host.remove_sandbox(&sandbox, &["--force"]).expect_success();
+
+    let sandbox = host.add_sandbox("second");
+    sandbox.run_script("echo 2 > file; rm .git/HEAD; mkfifo .git/HEAD");
+    let mut client = SocketClient::connect(&sandbox.to_agent());
+    let request = json!({ "operation": "commit", "parameters": { "message": "Change" } });
+    client.send_bytes(format!("{request}\n").as_bytes());
+    let mut writer = None;
+    wait_until("the daemon has opened the FIFO", || {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        writer = rustix::fs::open(sandbox.directory.join(".git/HEAD"), flags, Mode::empty()).ok();
+        writer.is_some()
+    });
+    check_is_working(&host, &other, "other");
+    host.leaf.run_json(&["worktree", "list"]);
+    host.remove_sandbox(&sandbox, &["--force"]).expect_success();
+    host.leaf.run_json(&["daemon", "stop"]);
+    host.leaf.run_json(&["daemon", "start"]);
+    check_is_working(&host, &other, "other");
 }
