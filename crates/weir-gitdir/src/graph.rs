@@ -1,7 +1,9 @@
 //! Walks git's commits, the user's own included.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 
 use bstr::BStr;
 use foldhash::{HashMap, HashSet};
@@ -17,7 +19,9 @@ use crate::record::{Ancestry, CommitRecord, Record};
 use crate::tree::GitFile;
 
 pub(crate) struct CommitGraph<'a> {
-    database: gix_odb::Handle,
+    object_directory: PathBuf,
+    /// Opening it reads every pack's index, and most commands read no object.
+    database: OnceCell<gix_odb::Handle>,
     records: HashMap<ObjectId, &'a CommitRecord>,
     grafts: HashMap<ObjectId, ObjectId>,
 }
@@ -25,10 +29,19 @@ pub(crate) struct CommitGraph<'a> {
 impl<'a> CommitGraph<'a> {
     pub(crate) fn open(files: &Files, record: &'a Record) -> io::Result<Self> {
         Ok(Self {
-            database: gix_odb::at(files.join("objects"), HASH_KIND)?,
+            object_directory: files.join("objects"),
+            database: OnceCell::new(),
             records: record.index_commits(),
             grafts: record.grafts.iter().map(|&ids| ids.into()).collect(),
         })
+    }
+
+    fn get_database(&self) -> io::Result<&gix_odb::Handle> {
+        if let Some(database) = self.database.get() {
+            return Ok(database);
+        }
+        let database = gix_odb::at(&self.object_directory, HASH_KIND)?;
+        Ok(self.database.get_or_init(|| database))
     }
 
     /// Returns the commit `id`, if weir wrote it.
@@ -55,7 +68,7 @@ impl<'a> CommitGraph<'a> {
             if let Some(&record) = self.records.get(&id) {
                 bases.push(record);
             } else if let Some(object) = self
-                .database
+                .get_database()?
                 .try_find(self.grafts.get(&id).unwrap_or(&id), &mut buffer)
                 .map_err(convert_error)?
                 && object.kind == Kind::Commit
@@ -107,7 +120,7 @@ impl<'a> CommitGraph<'a> {
     pub(crate) fn read_object(&self, id: ObjectId) -> io::Result<Option<Vec<u8>>> {
         let mut buffer = Vec::new();
         let object = self
-            .database
+            .get_database()?
             .try_find(self.grafts.get(&id).unwrap_or(&id), &mut buffer);
         Ok(object
             .map_err(convert_error)?
@@ -116,7 +129,9 @@ impl<'a> CommitGraph<'a> {
 
     /// Whether the object `id` itself is present, or may be.
     pub(crate) fn contains(&self, id: ObjectId) -> bool {
-        gix_object::Exists::exists(&self.database, &id).unwrap_or(true)
+        (self.get_database()).map_or(true, |database| {
+            gix_object::Exists::exists(database, &id).unwrap_or(true)
+        })
     }
 
     pub(crate) fn require_object(&self, id: ObjectId) -> io::Result<Vec<u8>> {
@@ -297,7 +312,7 @@ impl<'a> CommitGraph<'a> {
                 continue;
             }
             let Some(object) = self
-                .database
+                .get_database()?
                 .try_find(&id, &mut buffer)
                 .map_err(convert_error)?
             else {

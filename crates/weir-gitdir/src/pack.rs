@@ -30,6 +30,8 @@ pub(crate) const PACK_DIRECTORY: &str = "objects/pack";
 pub(crate) const EXTENSIONS: [&str; 3] = ["keep", "pack", "idx"];
 /// git writes no object that a pack has, and sets that pack's mtime instead. It has this long to name the object in a ref or the index.
 const REUSE_GRACE_PERIOD: Duration = Duration::from_secs(60);
+/// A pack of this size has mostly blobs, of which git reads few. It leaves the page cache to the files.
+const MIN_EVICTED_PACK_BYTES: u64 = 32 << 20;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) type PackIndex = gix_pack::index::File<Vec<u8>>;
@@ -147,7 +149,11 @@ impl Pack {
             for extension in ["keep", "idx", "pack"] {
                 let file = File::open(path.with_extension(extension))?;
                 file.sync_data()?;
-                file.set_permissions(Permissions::from_mode(file.metadata()?.mode() & 0o444))?;
+                let metadata = file.metadata()?;
+                file.set_permissions(Permissions::from_mode(metadata.mode() & 0o444))?;
+                if extension == "pack" && metadata.len() >= MIN_EVICTED_PACK_BYTES {
+                    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+                }
             }
         }
         Ok(())

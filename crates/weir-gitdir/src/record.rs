@@ -40,6 +40,8 @@ pub(crate) struct Record {
     pub unlanded_fork: Option<UnlandedFork>,
     /// The refs that the last update wrote, by full name.
     pub refs: BTreeMap<String, ObjectId>,
+    /// The replacement commits that the last update wrote.
+    pub replacement_ids: BTreeSet<ObjectId>,
     /// Parents precede children. Every object that one of them reaches is in `packs`.
     pub commits: Vec<CommitRecord>,
     #[serde(flatten)]

@@ -27,7 +27,6 @@ pub(crate) fn write_replacements(
     records: &[CommitRecord],
     landed_ids: &HashSet<Id>,
     new_commits: &HashMap<ObjectId, Vec<u8>>,
-    graph: &CommitGraph<'_>,
     objects: &mut ObjectCache<'_>,
 ) -> io::Result<BTreeMap<String, ObjectId>> {
     let mut refs = BTreeMap::new();
@@ -49,7 +48,7 @@ pub(crate) fn write_replacements(
         }
         let original = match new_commits.get(&record.git_id) {
             Some(object) => object.clone(),
-            None => graph.require_object(record.git_id)?,
+            None => objects.read_tree(record.git_id)?,
         };
         let (headers, message) =
             original.split_at(original.find(b"\n\n").unwrap_or(original.len()));

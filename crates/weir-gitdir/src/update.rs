@@ -136,6 +136,7 @@ pub(crate) fn prepare_update(
         let texts = [head.encode(), refs.apply_changes(&changes)?, base_lines].concat();
         prune_history(files, record, target, &mut history, &texts)?;
     }
+    record.replacement_ids = history.replacements.values().copied().collect();
     changes.extend((history.replacements.into_iter()).map(|(name, id)| (name, Some(id))));
     let content = GuardedContent {
         packed_refs: refs.apply_changes(&changes)?,
@@ -161,7 +162,9 @@ fn read_old_state(
     let graph = CommitGraph::open(files, record)?;
     let (mut private_refs, mut replacement_names) = (BTreeMap::new(), Vec::new());
     for (name, id) in refs.list_targets()? {
-        if is_own_replacement(&name, id, &graph)? {
+        if record.replacement_ids.contains(&id) && name.starts_with(REPLACEMENT_PREFIX)
+            || is_own_replacement(&name, id, &graph)?
+        {
             replacement_names.push(name);
         } else if record.refs.get(&name) != Some(&id) {
             private_refs.insert(name, id);
@@ -253,8 +256,7 @@ impl LinkedHistory {
         aliased_ids.append(&mut trees.aliased_submodule_ids);
         let graph = CommitGraph::open(files, record)?;
         let landed_ids = &self.ancestry.landed_ids;
-        self.replacements =
-            write_replacements(&record.commits, landed_ids, &new_commits, &graph, objects)?;
+        self.replacements = write_replacements(&record.commits, landed_ids, &new_commits, objects)?;
         // A graft ends when `git gc` has deleted its private commit.
         for &[id, graft_id] in record.grafts.iter().filter(|[id, _]| graph.contains(*id)) {
             self.written

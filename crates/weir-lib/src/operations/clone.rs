@@ -13,7 +13,7 @@ use super::branch::find_start_revision;
 use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
 use super::pull::{begin_confirmation, finish_confirmation};
-use super::staging::{ExpectedManifest, stage_during_download};
+use super::staging::{ExpectedManifest, Outputs, stage_during_download};
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::context::Context;
 use crate::error::PathContext;
@@ -223,17 +223,22 @@ impl PopulateRequest {
         let scope = leaf.node.get_config().scope;
         let confirmation = begin_confirmation(session);
         let download = || download_scope(leaf, &scope, context);
-        let staged = if scope.is_full() || self.no_checkout || is_mounted_tree(session.tree_root)? {
-            download().map(|()| None)?
-        } else {
-            let expected = scope.rev.map_or(
-                ExpectedManifest::HeadOf {
-                    branch: select_branch(&scope),
-                },
-                ExpectedManifest::Revision,
-            );
-            stage_during_download(session, expected, !self.no_git, download)?
+        let outputs = Outputs {
+            has_files: !is_mounted_tree(session.tree_root)?,
+            has_git: !self.no_git,
         };
+        let staged =
+            if scope.is_full() || self.no_checkout || !outputs.has_files && !outputs.has_git {
+                download().map(|()| None)?
+            } else {
+                let expected = scope.rev.map_or(
+                    ExpectedManifest::HeadOf {
+                        branch: select_branch(&scope),
+                    },
+                    ExpectedManifest::Revision,
+                );
+                stage_during_download(session, expected, outputs, download)?
+            };
         finish_confirmation(confirmation, session, context)?;
         let id = match scope.rev {
             _ if self.no_checkout => None,

@@ -22,12 +22,21 @@ pub(crate) enum ExpectedManifest<'a> {
     HeadOf { branch: &'a str },
 }
 
+/// What the downloaded blobs become, besides records of the store.
+#[derive(Clone, Copy)]
+pub(crate) struct Outputs {
+    /// The files of a plain tree.
+    pub has_files: bool,
+    /// A shared git pack.
+    pub has_git: bool,
+}
+
 /// Runs `download`, and meanwhile stages the expected manifest. Returns `None` if that did not succeed, which leaves
-/// the work, or the error, to an ordinary checkout. If the tree `has_git`, the decoded blobs also go into a shared pack.
+/// the work, or the error, to an ordinary checkout.
 pub(crate) fn stage_during_download(
     session: &Session,
     expected: ExpectedManifest<'_>,
-    has_git: bool,
+    Outputs { has_files, has_git }: Outputs,
     download: impl FnOnce() -> ApiResult<()>,
 ) -> ApiResult<Option<StagedCheckout>> {
     let repository = Arc::new(IncomingRepository {
@@ -44,13 +53,23 @@ pub(crate) fn stage_during_download(
         // The update of `.git` packs whatever is missing, and reports any error.
         let add_blobs =
             |blobs: &BlobContents| drop(pack.take_if(|pack| pack.add_blobs(blobs).is_err()));
-        let result = StagedCheckout::write(root, context, id, |ids| {
-            repository.receive_blobs(ids).inspect(add_blobs)
-        });
+        let receive_blobs = |ids| repository.receive_blobs(ids).inspect(add_blobs);
+        let result = if has_files {
+            StagedCheckout::write(root, context, id, receive_blobs).map(Some)
+        } else {
+            let tree = history.load_tree(id).ok()?;
+            receive_blobs(
+                tree.iterate_files()
+                    .map(|(_, file)| file.content.id)
+                    .collect(),
+            )
+            .for_each(drop);
+            Ok(None)
+        };
         drop(pack.filter(|_| result.is_ok()).map(NewSharedPack::finish));
         result
             .inspect_err(|error| tracing::info!(%error, "cannot stage the checkout"))
-            .ok()
+            .ok()?
     };
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new()

@@ -1,7 +1,8 @@
 //! The commit that stands for the omitted history before a landing.
 
 use super::ancestry::start_task_after_omitted_landing;
-use super::{GitUser, land_task, list_changed_paths, read_from_main, start_task};
+use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project, start_task};
+use crate::support::{Agent, collect_field, wait_until};
 
 #[test]
 fn rest_of_an_uncommitted_git_revert_undoes_no_other_landing() {
@@ -117,4 +118,43 @@ fn pruning_keeps_the_previous_tip() {
         land_task(&alice, &name, &[&name]);
         assert_eq!(alice.run_git("diff --name-only HEAD~1"), name);
     }
+}
+
+#[test]
+fn checkout_fetches_the_parent_of_a_landing_before_it_writes_a_file() {
+    let (cluster, alice) = start_project();
+    let list_ids =
+        |agent: &Agent| collect_field(&agent.run_json(&["log", "--all"])["manifests"], "id");
+    let bob = cluster.clone_agent(
+        "bob",
+        &["--branch", "unrelated", "--depth", "1", "--no-checkout"],
+    );
+    // A landing's parent comes with it as a baseline, until a random draw collapses the chain.
+    let paths = Vec::from_iter((0..50).map(|index| format!("many/{index}")));
+    let is_collapsed = (0..200).any(|round| {
+        let name = format!("task-{round}");
+        land_task(
+            &alice,
+            &name,
+            &Vec::from_iter(paths.iter().map(String::as_str)),
+        );
+        let options = [
+            "--branch",
+            "main",
+            "--depth",
+            "1",
+            "--no-daemon",
+            "--no-git",
+        ];
+        list_ids(&cluster.clone_agent(&name, &options)).len() == 1
+    });
+    assert!(is_collapsed);
+    let log = alice.run_json(&["log", "--first-parent", "--limit", "2"]);
+    let ids = collect_field(&log["manifests"], "id");
+    // The checkout fails, so the update of `.git` needs no history.
+    bob.write_file("library.txt", "untracked");
+    assert_ne!(bob.try_json(&["checkout", &ids[0]]).exit_status, Some(0));
+    wait_until("the leaf has the parent", || {
+        list_ids(&bob).contains(&ids[1])
+    });
 }
