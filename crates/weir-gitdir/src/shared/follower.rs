@@ -211,7 +211,11 @@ impl PackFollower {
         kept_ids: Option<&HashSet<ObjectId>>,
     ) -> io::Result<()> {
         let shared = &*self.shared;
-        let super::NewSharedPack { writer, _lock, .. } = shared.start_pack()?;
+        let super::NewSharedPack {
+            writer,
+            _lock: lock,
+            ..
+        } = shared.start_pack()?;
         let mut writer = writer.into_inner();
         for pack in old_packs {
             shared.check_is_running()?;
@@ -228,6 +232,8 @@ impl PackFollower {
         let new_pack = (!writer.is_empty())
             .then(|| writer.finish(&shared.directory))
             .transpose()?;
+        // A checkout that needs a pack of its own must not wait for this fsync.
+        drop(lock);
         new_pack
             .iter()
             .try_for_each(|pack| Pack::sync(&pack.path))?;

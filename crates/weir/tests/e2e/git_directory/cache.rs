@@ -43,7 +43,7 @@ fn backdate_packs(agent: &Agent) {
 }
 
 /// Lands new content of 300 files, with 1 MB that does not compress well.
-fn land_many_files(agent: &Agent, round: usize) {
+pub(crate) fn land_many_files(agent: &Agent, round: usize) {
     start_task(agent, &format!("many-{round}"));
     for index in 0..300 {
         let ids = (0..100).map(|line| {
@@ -183,35 +183,41 @@ fn pruning_keeps_an_old_commit_that_git_names_after_the_marking() {
 }
 
 #[test]
-fn stash_survives_rebuilds_of_the_shared_packs_whether_plain_or_mounted() {
+fn stash_survives_rebuilds_of_the_shared_packs_in_plain_mounted_and_distant_trees() {
     let (cluster, alice) = start_project();
     let leaf = cluster.clone_agent("leaf", &[]);
     land_many_files(&alice, 0);
     start_task(&leaf, "first");
-    leaf.run_git("status");
+    let add_tree = |directory: PathBuf, options: &[&str]| {
+        leaf.run_json(&[&["worktree", "add", directory.to_str().unwrap()], options].concat());
+        Agent::new(directory, "tree")
+    };
+    let other_file_system = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut trees = vec![add_tree(cluster.get_root().join("plain"), &[])];
+    trees.extend(
+        can_mount_trees().then(|| add_tree(cluster.get_root().join("mounted"), &["--mount"])),
+    );
+    let shared_inodes = list_inodes(&leaf.directory.join(SHARED_PACKS));
+    for inodes in trees.iter().map(list_pack_inodes) {
+        assert!(shared_inodes.iter().all(|inode| inodes.contains(inode)));
+    }
+    trees.push(add_tree(other_file_system.path().join("tree"), &[]));
+    check_stash_survives_rebuilds(&alice, &leaf, &trees);
+}
+
+/// `alice` lands until `leaf` has rebuilt its packs. Its `trees` have the result of [`land_many_files`], and a `library.txt`.
+pub(crate) fn check_stash_survives_rebuilds(alice: &Agent, leaf: &Agent, trees: &[Agent]) {
     let shared_directory = leaf.directory.join(SHARED_PACKS);
-    let options = [&[][..], &["--mount"]]
-        .into_iter()
-        .take(1 + usize::from(can_mount_trees()));
-    let trees = Vec::from_iter(options.enumerate().map(|(index, options)| {
-        let name = format!("tree-{index}");
-        leaf.run_json(&[&["worktree", "add", &format!("../{name}")], options].concat());
-        let tree = Agent::new(cluster.get_root().join(name), "tree");
+    for tree in trees {
         tree.write_file("library.txt", "stashed");
         tree.run_git("stash");
-        tree
-    }));
-    let first_inodes = list_inodes(&shared_directory);
-    for tree in &trees {
-        let inodes = list_pack_inodes(tree);
-        assert!(first_inodes.iter().all(|inode| inodes.contains(inode)));
         backdate_packs(tree);
     }
     let mut blob_ids = Vec::new();
     for round in 1..6 {
         // The leaf packs the landing although none of its trees has checked it out.
         let old_paths = list_packs(&shared_directory);
-        land_many_files(&alice, round);
+        land_many_files(alice, round);
         wait_until("the leaf has a new pack", || {
             list_packs(&shared_directory)
                 .iter()
@@ -223,9 +229,15 @@ fn stash_survives_rebuilds_of_the_shared_packs_whether_plain_or_mounted() {
         }
         blob_ids.push(trees[0].run_git("rev-parse HEAD:many/0"));
     }
-    for tree in &trees {
+    for tree in trees {
+        let first_id = &blob_ids[0];
+        // A tree without links prunes only when it has many packs.
+        for round in 0..16 {
+            tree.write_file("counter.txt", round.to_string());
+            tree.run_json(&["commit", "-m", "Count"]);
+        }
         repeat_checkout_until(tree, "an old blob is deleted", || {
-            !is_present(tree, &blob_ids[0])
+            !is_present(tree, first_id)
         });
         tree.run_git("fsck --strict");
         assert_eq!(tree.run_git("show stash:many/0").len(), 6400);

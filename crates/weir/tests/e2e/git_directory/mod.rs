@@ -1,7 +1,7 @@
 //! The `.git` of a working tree, as stock git sees and changes it.
 
 mod ancestry;
-mod cache;
+pub(crate) mod cache;
 mod cancellations;
 mod configuration;
 mod conflicts;

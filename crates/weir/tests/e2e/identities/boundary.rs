@@ -13,6 +13,7 @@ use serde_json::json;
 use weir_format::limits::{MAX_COMMAND_FRAME_BYTES, MAX_SANDBOX_CONNECTION_COUNT};
 
 use super::support::{Host, Sandbox};
+use crate::git_directory::cache::{check_stash_survives_rebuilds, land_many_files};
 use crate::support::socket::SocketClient;
 use crate::support::{CommandExt, TEST_TIMEOUT, collect_field, wait_until};
 
@@ -198,6 +199,18 @@ fn a_sandbox_reads_the_shared_git_packs_and_cannot_change_them() {
             git show HEAD:README; git stash pop -q; weir commit -m Two > /dev/null; git show HEAD:README";
         assert_eq!(sandbox.run_script(script), "one\ntwo\n");
     }
+}
+
+#[test]
+fn a_sandboxs_stash_survives_rebuilds_of_the_shared_git_packs() {
+    let Some(host) = Host::start() else { return };
+    host.remote.write_file("library.txt", "old");
+    host.remote.commit_and_push("Library");
+    land_many_files(&host.remote, 0);
+    host.leaf.run_json(&["pull"]);
+    let tree = host.add_sandbox("agent").to_agent();
+    tree.run_json(&["checkout", "main"]);
+    check_stash_survives_rebuilds(&host.remote, &host.leaf, &[tree]);
 }
 
 #[test]
