@@ -646,7 +646,7 @@ paths:
         - { name: open, in: query, description: Leave out closed heads., schema: { type: boolean, default: false } }
         - name: path
           in: query
-          description: List only heads whose unlanded work changes this file or directory.
+          description: List only heads whose unlanded work changes this file or directory. `.` is the root.
           schema: { $ref: "#/components/schemas/Path" }
         - name: long
           in: query

@@ -170,11 +170,7 @@ impl LocalQueries {
                 "a scoped leaf has no tokens' names, check results or whole history of its heads";
             return Err(ApiError::new(ErrorCode::HistoryMissing, message).with_hint("ask a hub"));
         }
-        let path = query
-            .path
-            .as_ref()
-            .map(|path| unescape_path(path.trim_end_matches('/')).into_owned());
-        path.as_deref().map(validate_path).transpose()?;
+        let path = query.path.as_deref().map(parse_path_filter).transpose()?;
         let mut page = HeadsPage::default();
         let (mut examined_count, mut page_bytes) = (0, 0);
         loop {
@@ -227,6 +223,17 @@ impl LocalQueries {
             checks: self.list_shown_checks(id)?,
         })
     }
+}
+
+/// Returns the tree path of `text`, which is empty for `.`, the root.
+fn parse_path_filter(text: &str) -> ApiResult<Vec<u8>> {
+    let text = text.trim_end_matches('/');
+    if text == "." {
+        return Ok(Vec::new());
+    }
+    let path = unescape_path(text).into_owned();
+    validate_path(&path)?;
+    Ok(path)
 }
 
 fn map_heads<Item: Sync, Output: Send>(

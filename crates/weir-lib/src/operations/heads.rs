@@ -44,7 +44,12 @@ impl Operation for HeadsRequest {
         let query = HeadsQuery {
             branch: self.branch.clone(),
             open: self.open,
-            path: paths.first().map(|path| escape_path(path).into_owned()),
+            // The root has no tree path.
+            path: self.path.as_ref().map(|_| {
+                paths
+                    .first()
+                    .map_or(".".into(), |path| escape_path(path).into_owned())
+            }),
             long: self.long,
         };
         let page = PageRequest {

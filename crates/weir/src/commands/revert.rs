@@ -29,8 +29,13 @@ pub(crate) fn run_pick<const REVERTS: bool>(
     client: &LeafClient,
     context: &CommandContext,
 ) -> ApiResult<()> {
+    // An empty `revision` counts as absent, so an empty first argument stays in the list, where it is an error.
+    let revision = match arguments.revisions.len() {
+        1 => arguments.revisions.remove(0),
+        _ => String::new(),
+    };
     let request = PickRequest::<REVERTS> {
-        revision: arguments.revisions.remove(0),
+        revision,
         revisions: arguments.revisions,
         message: arguments.message.join_paragraphs(),
         push: arguments.push,

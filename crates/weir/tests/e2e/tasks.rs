@@ -76,6 +76,10 @@ fn heads_are_listed_by_the_paths_that_their_unlanded_work_changes() {
             assert_eq!(list(leaf, path), ["early", "stacked"], "{path}");
         }
         assert_eq!(list(leaf, "src/b"), [""; 0]);
+        assert_eq!(
+            list(leaf, "."),
+            ["continuing", "early", "merging", "stacked"]
+        );
         assert_eq!(list(leaf, "docs"), ["continuing", "merging", "stacked"]);
     }
     let query = "/v1/leaves?open=true&long=true&path=src";
@@ -245,6 +249,9 @@ fn several_landings_are_reverted_in_one_commit_in_any_order_or_not_at_all() {
             (&error["conflicting_id"], &error["paths"]),
             (&json!(first), &json!(["lines"]))
         );
+        // A script's unset variable must not shorten the list.
+        leaf.try_json(&["revert", "", &deletion])
+            .expect_error(1, "not_found");
         let status = leaf.run_json(&["status"]);
         assert_eq!(
             (&status["id"], &status["changes"]),
