@@ -141,6 +141,10 @@ impl PushImporter<'_> {
             {
                 return Ok(Some(other.to_owned()));
             }
+            let passed_name = format!("{other}{}", weir_protocol::PASSED_SUFFIX);
+            if branch.starts_with(&format!("{passed_name}/")) {
+                return Ok(Some(passed_name));
+            }
         }
         let prefix = format!("{branch}/");
         let has_deletions = deleted_branches

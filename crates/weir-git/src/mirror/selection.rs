@@ -139,8 +139,11 @@ impl Selection {
             selection.protected_names.insert(name);
         }
         for record in &records {
-            if let Some(tip) = record.get_tip() {
-                selection.add_ref(&format!("{BRANCH_PREFIX}{}", record.branch), tip);
+            let name = format!("{BRANCH_PREFIX}{}", record.branch);
+            if let Some(tip) = record.get_tip()
+                && !selection.is_passed_tip_name(&name)
+            {
+                selection.add_ref(&name, tip);
             }
         }
         for (branch, id) in bridge.store.list_passed_tips()? {
@@ -245,10 +248,13 @@ impl Selection {
 
     /// Whether the ref `name` can only be a committed tip, or a protected branch's passed tip.
     fn is_reserved(&self, name: &str) -> bool {
-        self.committed_names.contains(name)
-            || name
-                .strip_suffix(PASSED_SUFFIX)
-                .is_some_and(|name| self.protected_names.contains(name))
+        self.committed_names.contains(name) || self.is_passed_tip_name(name)
+    }
+
+    /// Whether `name` means the passed tip of a protected branch, which precedes any branch of that name.
+    fn is_passed_tip_name(&self, name: &str) -> bool {
+        name.strip_suffix(PASSED_SUFFIX)
+            .is_some_and(|name| self.protected_names.contains(name))
     }
 
     /// Keeps the first head of a name. One that git cannot hold beside the earlier ones is named by its manifest.

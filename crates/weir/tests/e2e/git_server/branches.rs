@@ -608,9 +608,40 @@ fn the_passed_tip_is_a_branch_that_no_push_changes() {
     });
     person.run_git(&["commit", "--allow-empty", "-m", "Mine"]);
     person.expect_failure(&["push"], "has passed its checks");
+    person.expect_failure(
+        &["push", "origin", "HEAD:refs/heads/main@passed/task"],
+        "beside the branch main@passed",
+    );
     runner.run_json(&["branch", "pause", "main"]);
     person.expect_failure(
         &["push", "origin", "HEAD:main"],
         "push again after the pause",
     );
+}
+
+#[test]
+fn no_protected_branch_takes_the_name_of_the_passed_tip() {
+    use serde_json::json;
+
+    use crate::http::{Api, build_manifest};
+    use crate::passed_tips::{land_task, start_with_runner};
+
+    let (cluster, agent, runner) = start_with_runner(2, &["--tip-check", "unit"]);
+    let tip = land_task(&agent, "passed", "file");
+    runner.run_json(&["check", "set", &tip, "unit", "passed"]);
+    let entries = json!([{"path": "file", "mode": "file", "text": "unchecked"}]);
+    let mut manifest = build_manifest(&[&tip], "Unchecked", entries);
+    manifest["branch"] = "main@passed".into();
+    let api = Api::connect(&cluster, "hub-1");
+    let body = json!({"source": api.push_manifest(&manifest), "branch": "main@passed"});
+    api.post_json("/v1/landings", &body).expect_json();
+
+    let server = Server::start(&cluster, "server");
+    let person = Person::clone_from(&cluster, &server, "person", [&[], &[]]);
+    assert_eq!(
+        person.run_git(&["show", "origin/main@passed:file"]),
+        "passed"
+    );
+    runner.run_json(&["check", "set", &tip, "unit", "failed"]);
+    assert_eq!(person.run_git(&["ls-remote", "origin", "main@passed"]), "");
 }
