@@ -1,6 +1,6 @@
 //! Tags, check results and pauses.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Extension, State};
 use axum::http::Uri;
@@ -21,8 +21,8 @@ use super::landings::{LANDING_TIMEOUT, describe_leader_error, wait_for_source};
 use super::request::{NoParameters, Parameters, PathId, parse_json};
 use super::response::{HttpResult, create_json_response};
 
-/// After this time, the client of a check result may have given up without closing its connection.
-const MAX_CHECK_DELAY: Duration = Duration::from_millis(250);
+/// After this time, the client of a check result or a pause may have given up without closing its connection.
+const MAX_REQUEST_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -126,8 +126,7 @@ pub(super) async fn put_check(
                 )));
             }
         };
-        let delay = arrival_time.elapsed();
-        if delay > MAX_CHECK_DELAY.max(Duration::from_millis(fence.value_age_milliseconds)) {
+        if let Some(delay) = find_unsafe_delay(arrival_time, fence) {
             refuse_other_state(&context, &caller, id, (&name, state), delay).await?;
         }
     }
@@ -138,6 +137,7 @@ pub(super) async fn post_pause(
     State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     _: Parameters<NoParameters>,
+    Extension(ArrivalTime(arrival_time)): Extension<ArrivalTime>,
     mut body: RequestBody,
 ) -> HttpResult {
     let content = body.read_json().await?;
@@ -146,11 +146,41 @@ pub(super) async fn post_pause(
     let mut request = BranchRequest::SetPause(PauseRequest::new(branch.clone(), paused)?);
     request.authorize(&context.authenticate_token(&caller.secret)?)?;
     super::fairness::charge_time(weir_node::fairness::ENTRY_COST);
-    let result = context.hub().ask_leader(request, LANDING_TIMEOUT).await;
-    let response = result.map_err(describe_leader_error)?;
-    Ok(create_json_response(&PauseResult::from_response(
-        &branch, response,
-    )?))
+    let send_request = async |request| {
+        let result = context.hub().ask_leader(request, LANDING_TIMEOUT).await;
+        result.map_err(describe_leader_error)
+    };
+    let mut fence = Fence::default();
+    loop {
+        request.set_fence(fence);
+        fence = match send_request(request.clone()).await? {
+            BranchResponse::Fence(fence) => fence,
+            response => {
+                let result = PauseResult::from_response(&branch, response)?;
+                return Ok(create_json_response(&result));
+            }
+        };
+        if let Some(delay) = find_unsafe_delay(arrival_time, fence) {
+            let response = send_request(BranchRequest::ConfirmTips).await?;
+            let paused_by = PauseResult::from_response(&branch, response)?.paused_by;
+            if paused_by.as_ref() != paused.then_some(&caller.name) {
+                let message = format!(
+                    "the request has waited {} ms, and {branch} may have been paused or resumed meanwhile",
+                    delay.as_millis()
+                );
+                let hint = "to change that, send the same request again";
+                return Err(ApiError::new(ErrorCode::Unavailable, message)
+                    .with_hint(hint)
+                    .into());
+            }
+        }
+    }
+}
+
+/// Returns the age of a request, if its client may have given up and the value of `fence` may have changed since it arrived.
+fn find_unsafe_delay(arrival_time: Instant, fence: Fence) -> Option<Duration> {
+    let value_age = Duration::from_millis(fence.value_age_milliseconds);
+    Some(arrival_time.elapsed()).filter(|&delay| delay > MAX_REQUEST_DELAY.max(value_age))
 }
 
 /// Fails if the check `name` has a result other than `state` on `id`. It may be newer than a request of age `delay`.

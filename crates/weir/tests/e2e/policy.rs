@@ -304,6 +304,34 @@ fn a_pipelined_request_does_not_hide_the_age_of_a_result() {
 }
 
 #[test]
+fn a_resumption_that_has_waited_at_its_hub_does_not_end_a_later_pause() {
+    let (cluster, agent, runner) =
+        crate::passed_tips::start_with_runner(3, &["--tip-check", "unit"]);
+    let arguments = ["token", "create", "ci", "--check", "unit"];
+    let token = get_string(
+        &cluster.run_admin_command(&arguments).expect_json(),
+        "token",
+    );
+    let body = r#"{"branch":"main","paused":false}"#;
+    let request = format!(
+        "POST /v1/pauses HTTP/1.1\r\nhost: hub\r\nauthorization: Bearer {token}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    crate::passed_tips::push_task(&agent, "task", "task");
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let mut stream = connect_tls(&cluster, "hub-3");
+    pause_hub(&cluster, "hub-3");
+    stream.write_all(request.as_bytes()).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    runner.run_json(&["branch", "pause", "main"]);
+    cluster.signal_hub("hub-3", Signal::CONT);
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 503");
+    agent.try_json(&["land"]).expect_error(4, "branch_paused");
+}
+
+#[test]
 fn protecting_a_branch_tells_the_heads_of_a_revoked_token_from_those_of_its_successor() {
     let (cluster, _agent, root) = start_with_policy(&[]);
     let push_head = |api: &Api, day: u32| {
