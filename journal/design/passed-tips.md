@@ -42,3 +42,17 @@ A seeded test compares the record with the definition after each of 3,200 events
 - A stack check is also stored as a required check, so a leaf or a backup of 0.5.0 sees at least that.
 - `land --wait` polls, with a delay of an eighth of the time waited and at most 2 s. Holding the request on the leader would need a new message and state for each waiting agent that every election loses. The end of a pause
   needs no polling, because the leaf gets that record anyway.
+
+## What a second tester found
+
+These came from using the programs, after the first tests had passed. Each now has a test that failed before its fix.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `land --wait` landed a commit after `close --push` had reported its landing as cancelled | Every repeat was an explicit request, which overrides a close | Repeats are delayed requests, which the leader refuses for a closed source. A check on the leaf would race with the close, and a scoped leaf follows no closed head. The first delayed request is sent at once: if that is refused, the close preceded the wait, and the repeats stay explicit |
+| git's `main@passed` was an unchecked commit | An HTTP landing can protect a branch of that name, and the git server listed tips before passed tips | The suffix precedes a protected branch too, and `branch protect` refuses it |
+| A `POST /v1/pauses` that had waited at a stopped hub ended a later pause | The hub renewed the fence for a client that had gone to another hub | The guard of check results |
+| Without a daemon, a scoped leaf ended every `checkout main@passed` with exit status 4 | Nothing brought the record between commands | A leaf that has no passed tip confirms the tips first. One that has one asks nothing, as for `main` |
+| `revert "" B` undid only B, and succeeded | An empty first revision meant an absent field | The command line sends a list |
+
+Nothing wrong was found in the leader's search, in pauses under three concurrent landers, or in reverts of renames and large files.

@@ -14,7 +14,7 @@ use weir_lib::{ApiError, ApiResult, ErrorCode, ProtectedBranch};
 use weir_node::NodeError;
 use weir_protocol::{
     BranchRecord, BranchRequest, BranchResponse, Companion, Controls, HubAddress, LandingOutcome,
-    PauseRequest, Policy,
+    PASSED_SUFFIX, PauseRequest, Policy, Release, SyncError,
 };
 
 use super::directory::{ClusterDirectory, DirectoryOption};
@@ -69,7 +69,16 @@ fn parse_branch(text: &str) -> Result<String, FormatError> {
 
 /// Runs `branch protect`.
 pub fn protect_branch(arguments: PolicyArguments, context: &CommandContext) -> ApiResult<()> {
-    validate_literal_branch(&arguments.protection.name)?;
+    let branch = &arguments.protection.name;
+    validate_literal_branch(branch)?;
+    if branch.ends_with(PASSED_SUFFIX) {
+        let error = FormatError::InvalidBranch {
+            branch: branch.clone(),
+            reason: "as a revision it means the newest tip that has passed its checks",
+        };
+        let hint = "protect the branch itself, with `--tip-check NAME`";
+        return Err(ApiError::from(error).with_hint(hint));
+    }
     let controls = Controls::new(arguments.tip_checks, arguments.stack_checks)?;
     let required_checks = [&arguments.required_checks[..], &controls.stack_checks].concat();
     let policy = Policy::new(arguments.allowed_tokens, required_checks)?.with_controls(controls);
@@ -135,6 +144,14 @@ fn ask_leader(
     context: &CommandContext,
 ) -> ApiResult<(BranchResponse, HubAddress, Vec<HubAddress>)> {
     let status = ClusterStatus::collect(cluster)?;
+    // A hub of the previous release cannot decode such a request.
+    if request.get_required_capabilities().needs_finalization()
+        && status.finalized == Some(false)
+        && (status.hubs.iter())
+            .any(|hub| hub.release.is_some_and(|release| release < Release::FORMAT))
+    {
+        return Err(SyncError::not_finalized("this request").into());
+    }
     let peers = status.hubs.iter().flat_map(|hub| &hub.peers);
     let hubs: BTreeMap<_, _> = peers
         .chain(cluster.get_hubs())

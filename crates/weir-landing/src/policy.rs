@@ -123,6 +123,7 @@ impl UnmetChecks {
 }
 
 /// Returns `controls` after `request`, which needs the administrator's token or one that may set a tip check.
+/// A token can always end its own pause.
 pub(crate) fn apply_pause_request(
     controls: &Controls,
     request: &PauseRequest,
@@ -133,7 +134,9 @@ pub(crate) fn apply_pause_request(
         ..
     } = request;
     let is_administrator = requested_by == ADMIN_TOKEN_NAME;
+    let ends_own_pause = !request.is_paused && controls.paused_by.as_ref() == Some(requested_by);
     if !is_administrator
+        && !ends_own_pause
         && !controls
             .tip_checks
             .iter()

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs, start_id_lookup};
 use crate::leaf::Session;
 use crate::local::strip_branch_prefix;
-use crate::operations::branch::{refresh_branch, refresh_passed_tip};
+use crate::operations::branch::{fetch_passed_tip, refresh_branch};
 use crate::text::escape_text;
 use crate::{
     ApiError, ApiResult, ErrorCode, HubClient, LogQuery, ManifestRecord, PageRequest, Queries,
@@ -184,7 +184,7 @@ impl Resolver<'_> {
             && let Some(branch) = name.strip_suffix(PASSED_SUFFIX)
             && self.session.leaf.is_protected(branch, self.context)?
         {
-            refresh_passed_tip(branch, self.session, self.context)?;
+            fetch_passed_tip(branch, self.session, self.context)?;
         } else if self.queries.is_local()
             && let Some(id) = self.session.leaf.queries.find_tagged_id(name)?
         {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::limits::MIN_ID_PREFIX_LENGTH;
 use weir_format::{FormatError, Id, validate_branch};
 use weir_node::Connectivity;
-use weir_protocol::{BranchRecord, Companion, PASSED_SUFFIX};
+use weir_protocol::{BranchRecord, BranchRequest, Companion, PASSED_SUFFIX};
 
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::history::fetch::find_or_fetch_merge_bases;
@@ -77,12 +77,34 @@ pub(crate) fn refresh_branch(branch: &str, session: &Session, context: &Context)
     Ok(())
 }
 
-/// Fetches the newest known controls and passed tip of `branch`. Without a hub, the leaf says that they may be outdated.
-pub(crate) fn refresh_passed_tip(
+/// As [`refresh_passed_tip`]. Without a daemon nothing else brings the first passed tip, so the leaf asks the leader for it.
+pub(crate) fn fetch_passed_tip(
     branch: &str,
     session: &Session,
     context: &Context,
 ) -> ApiResult<()> {
+    let leaf = session.leaf;
+    refresh_passed_tip(branch, session, context)?;
+    let Err(error) = leaf
+        .queries
+        .find_passed_tip(&format!("{branch}{PASSED_SUFFIX}"))
+    else {
+        return Ok(());
+    };
+    match leaf.connectivity {
+        Connectivity::Client => {
+            leaf.ask_leader(BranchRequest::ConfirmTips, context)?;
+            refresh_passed_tip(branch, session, context)
+        }
+        Connectivity::Offline => Err(error
+            .with_context("as far as this leaf knows")
+            .with_hint("no daemon is running, so run `weir pull` first; outside the scope, run `weir daemon start`")),
+        Connectivity::Backup { .. } | Connectivity::Daemon => Ok(()),
+    }
+}
+
+/// Fetches the newest known controls and passed tip of `branch`. Without a hub, the leaf says that they may be outdated.
+fn refresh_passed_tip(branch: &str, session: &Session, context: &Context) -> ApiResult<()> {
     for kind in [Companion::PassedTip, Companion::Controls] {
         match session
             .leaf

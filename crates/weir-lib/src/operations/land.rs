@@ -14,7 +14,6 @@ use super::branch::{check_branch_name, is_in_protected_branch};
 use super::land_wait::land_when_allowed;
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
-use super::push::report_unneeded_landing;
 use super::status::require_clean_tree;
 use super::{Access, DEFAULT_BRANCH, Operation, check_message};
 use crate::history::fetch::merge_with_history;
@@ -204,16 +203,14 @@ impl LandRequest {
             requested_by: None,
             kind: LandingKind::Explicit,
         };
-        let landing = if self.wait {
+        let result = if self.wait {
             land_when_allowed(&mut request, &state.branch, session, context)?
         } else {
             land_or_merge(&mut request, &state.branch, session, context)?
         };
-        let landing = landing.ok_or_else(|| {
-            ApiError::new(
-                ErrorCode::Internal,
-                "the leader passed over an explicit landing",
-            )
+        let landing = result.map_err(|outcome| match outcome {
+            LandingOutcome::Refused { reason, message } => build_refusal_error(reason, message),
+            outcome => unreachable!("only a refusal is unneeded, not {outcome:?}"),
         })?;
         // Until the tree leaves the source and its landing, a retry needs no record.
         if landing.already_landed {
@@ -315,14 +312,14 @@ impl LandRequest {
 /// Lands the checked-out, pushed commit. If it conflicts, the tip is merged into the working tree, and the
 /// error lists the conflicts. `commit --land` or `--push` then lands the commit that finishes the merge.
 /// A conflict is only an error if the tree has left the commit or `tree_branch`.
-/// Returns `None` if the request is an implied one, and needs no landing. If the merge is clean, `request` has it as
+/// Returns the leader's refusal if the request is not an explicit one, and needs no landing. If the merge is clean, `request` has it as
 /// its source afterwards.
 pub(super) fn land_or_merge(
     request: &mut LandingRequest,
     tree_branch: &str,
     session: &Session,
     context: &Context,
-) -> ApiResult<Option<Landing>> {
+) -> ApiResult<Result<Landing, LandingOutcome>> {
     if request.message.is_none() {
         request.message = LandingMessage::find(request.source, &request.branch, session)?;
     }
@@ -331,8 +328,8 @@ pub(super) fn land_or_merge(
             .leaf
             .land(request.clone(), WithoutMajority::WaitForTimeout, context)
             .map_err(describe_unknown_outcome)?;
-        if report_unneeded_landing(request.source, &outcome, context) {
-            return Ok(None);
+        if outcome.is_unneeded() {
+            return Ok(Err(outcome));
         }
         let conflicting_id = outcome.find_conflicts().map(|(id, _)| id);
         let is_unprotected = matches!(outcome, LandingOutcome::Refused { .. });
@@ -349,7 +346,7 @@ pub(super) fn land_or_merge(
                         .with_context(format!("landed as {id}"))
                         .with_detail("id", id)
                 })?;
-                return Ok(Some(Landing {
+                return Ok(Ok(Landing {
                     id,
                     source: request.source,
                     already_landed,

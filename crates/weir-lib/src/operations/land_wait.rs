@@ -2,13 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use weir_protocol::{Companion, LandingRequest};
+use weir_protocol::{Companion, LandingKind, LandingOutcome, LandingRequest};
 
 use super::land::{Landing, land_or_merge};
 use crate::text::escape_text;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
-/// The interval at which a wait checks its caller and the leaf's records. No request follows another sooner.
+/// The interval at which a wait checks its caller and the leaf's records. It is also the least delay.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest time between two requests while a check is pending. 3,000 waiting agents then send 1,500 a second.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -18,12 +18,13 @@ const MAX_PAUSE_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_REQUEST_TIME: Duration = Duration::from_millis(250);
 
 /// As [`land_or_merge`], and repeats a request that a pending check or a pause has refused, until the timeout.
+/// The leader refuses the repeats once the source is closed or the branch is unprotected, unless that preceded the wait.
 pub(super) fn land_when_allowed(
     request: &mut LandingRequest,
     tree_branch: &str,
     session: &Session,
     context: &Context,
-) -> ApiResult<Option<Landing>> {
+) -> ApiResult<Result<Landing, LandingOutcome>> {
     let start_time = Instant::now();
     let deadline = start_time
         + context
@@ -32,6 +33,7 @@ pub(super) fn land_when_allowed(
     let record_name = Companion::Controls.get_record_name(&request.branch);
     let read_controls = || session.leaf.list_known_records(Some(&record_name), context);
     let mut reported_code = None;
+    let mut has_tried_delayed_request = false;
     loop {
         let controls = read_controls()?;
         let error = match land_or_merge(request, tree_branch, session, context) {
@@ -43,8 +45,23 @@ pub(super) fn land_when_allowed(
             {
                 error
             }
+            // The source was closed before the wait, and an explicit request lands it all the same.
+            Ok(Err(_)) if request.kind == LandingKind::Delayed && reported_code.is_none() => {
+                request.kind = LandingKind::Explicit;
+                continue;
+            }
             result => return result,
         };
+        let last_request_time = deadline.checked_sub(MIN_REQUEST_TIME).unwrap_or(start_time);
+        if Instant::now() >= last_request_time {
+            return Err(
+                error.with_hint("run the same command again, perhaps with a longer `--timeout`")
+            );
+        }
+        if !std::mem::replace(&mut has_tried_delayed_request, true) {
+            request.kind = LandingKind::Delayed;
+            continue;
+        }
         if reported_code.replace(error.code) != Some(error.code) {
             context.report_notice(&escape_text(&format!("waiting: {error}")));
         }
@@ -53,12 +70,6 @@ pub(super) fn land_when_allowed(
             ErrorCode::BranchPaused => MAX_PAUSE_INTERVAL,
             _ => (start_time.elapsed() / 8).min(MAX_CHECK_INTERVAL),
         };
-        let last_request_time = deadline.checked_sub(MIN_REQUEST_TIME).unwrap_or(start_time);
-        if Instant::now() >= last_request_time {
-            return Err(
-                error.with_hint("run the same command again, perhaps with a longer `--timeout`")
-            );
-        }
         let request_time = (Instant::now() + delay).min(last_request_time);
         loop {
             std::thread::sleep(POLL_INTERVAL);

@@ -7,7 +7,7 @@ use weir_format::{Id, Manifest};
 use weir_protocol::{LandingKind, LandingRequest};
 
 use super::land::land_or_merge;
-use super::push::{LandingRecord, LandingReport, land_pushed_commit};
+use super::push::{LandingRecord, LandingReport, land_pushed_commit, report_unneeded_landing};
 use super::status::ConflictRecord;
 use crate::context::Context;
 use crate::leaf::Session;
@@ -197,10 +197,13 @@ impl LandingTarget {
                     requested_by: None,
                     kind,
                 };
-                let Some(landing) = land_or_merge(&mut request, &tree_branch, session, context)?
-                else {
-                    forget_commit(id, CommitStatus::Pending, session)?;
-                    return Ok(None);
+                let landing = match land_or_merge(&mut request, &tree_branch, session, context)? {
+                    Ok(landing) => landing,
+                    Err(refusal) => {
+                        report_unneeded_landing(request.source, &refusal, context);
+                        forget_commit(id, CommitStatus::Pending, session)?;
+                        return Ok(None);
+                    }
                 };
                 session.leaf.show_landed_tip(&branch, context);
                 Ok(Some(LandingRecord::from_landing(id, branch, landing.id)))

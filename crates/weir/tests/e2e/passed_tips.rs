@@ -1,5 +1,7 @@
 //! `main@passed`, pauses, the details of check results and `land --wait`, through each interface.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::thread;
 
 use serde_json::json;
@@ -36,6 +38,21 @@ pub fn push_task(agent: &Agent, name: &str, path: &str) -> String {
 pub fn land_task(agent: &Agent, name: &str, path: &str) -> String {
     push_task(agent, name, path);
     get_string(&agent.run_json(&["land"]), "id")
+}
+
+/// Runs `action` once `land --wait` has reported that it waits. Returns the exit status and the JSON of `land`.
+fn run_during_wait(agent: &Agent, action: impl FnOnce()) -> (Option<i32>, serde_json::Value) {
+    let mut command = agent.build_command(&["land", "--wait", "--timeout", "120", "--json"]);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("waiting: ")));
+    action();
+    let output = child.wait_with_output().unwrap();
+    (
+        output.status.code(),
+        serde_json::from_slice(&output.stdout).unwrap(),
+    )
 }
 
 fn resolve_passed_tip(agent: &Agent) -> String {
@@ -134,6 +151,9 @@ fn the_passed_tip_is_a_revision_on_every_kind_of_leaf_and_over_http() {
         .expect_error(1, "invalid_input");
     agent
         .try_json(&["tag", "main@passed"])
+        .expect_error(1, "invalid_input");
+    cluster
+        .run_admin_command(&["branch", "protect", "main@passed"])
         .expect_error(1, "invalid_input");
     let mut manifest = crate::http::build_manifest(&[&tips[3]], "Impostor", json!([]));
     manifest["branch"] = "main@passed".into();
@@ -339,6 +359,75 @@ fn a_waiting_landing_ends_with_the_message_of_a_failed_stack_check_or_lands() {
     set_message(&"x".repeat(4097)).expect_error(1, "limit_exceeded");
     set_message(&format!("used {}", cluster.read_client_setting("token")))
         .expect_error(1, "credentials_found");
+}
+
+#[test]
+fn a_waiting_landing_ends_when_its_source_is_closed() {
+    let (_cluster, agent, runner) = start_with_runner(2, &["--tip-check", "unit"]);
+    let set_pause = |verb| drop(runner.run_json(&["branch", verb, "main"]));
+    for branch in ["task", "main"] {
+        set_pause("pause");
+        agent.write_file(branch, "text");
+        let commit = agent.run_json(&["commit", "-m", "Work", "--branch", branch]);
+        let source = get_string(&commit, "id");
+        let (exit_status, result) = run_during_wait(&agent, || {
+            runner.run_json(&["close", &source, "--push"]);
+            set_pause("resume");
+        });
+        assert_eq!(
+            (exit_status, &result["error"]["code"]),
+            (Some(1), &json!("invalid_state")),
+            "{result}"
+        );
+        agent.run_json(&["pull"]);
+        agent
+            .try_json(&["cat", "main", branch])
+            .expect_error(1, "not_found");
+
+        // A command that starts after the close lands it, as `land` does.
+        set_pause("pause");
+        let (exit_status, result) = run_during_wait(&agent, || set_pause("resume"));
+        assert_eq!(
+            (exit_status, &result["already_landed"]),
+            (Some(0), &json!(false)),
+            "{result}"
+        );
+        assert_eq!(agent.run_json(&["cat", "main", branch])["content"], "text");
+    }
+}
+
+#[test]
+fn a_token_ends_its_own_pause_after_the_tip_checks_have_changed() {
+    let (cluster, _agent, runner) = start_with_runner(2, &["--tip-check", "unit"]);
+    runner.run_json(&["branch", "pause", "main"]);
+    let arguments = ["branch", "protect", "main", "--tip-check", "lint"];
+    cluster.run_admin_command(&arguments).expect_json();
+    assert_eq!(
+        runner.run_json(&["branch", "resume", "main"])["paused_by"],
+        json!(null)
+    );
+    runner
+        .try_json(&["branch", "pause", "main"])
+        .expect_error(1, "forbidden");
+}
+
+#[test]
+fn a_leaf_without_a_daemon_asks_for_the_first_passed_tip() {
+    let (cluster, agent, runner) = start_with_runner(2, &["--tip-check", "unit"]);
+    let leaves = [
+        cluster.clone_agent("full", &["--no-daemon"]),
+        cluster.clone_agent("scoped", &[&SCOPE[..], &["--no-daemon"]].concat()),
+        cluster.clone_agent(
+            "other",
+            &["--branch", "other", "--no-checkout", "--no-daemon"],
+        ),
+    ];
+    let tip = land_task(&agent, "one", "file");
+    runner.run_json(&["check", "set", &tip, "unit", "passed"]);
+    leaves[2].run_json(&["pull"]);
+    for leaf in &leaves {
+        assert_eq!(leaf.run_json(&["checkout", "main@passed"])["id"], tip);
+    }
 }
 
 #[test]

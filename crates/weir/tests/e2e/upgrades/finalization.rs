@@ -269,13 +269,15 @@ fn controls_wait_for_finalization_and_then_bind_older_leaves() {
     );
     let old_scoped =
         previous.clone_agent(&cluster, "old-scoped", &["--branch", "*", "--depth", "1"]);
-    upgrade_hubs(&cluster, &HUB_NAMES);
-    let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
     let protect =
         || cluster.run_admin_command(&["branch", "protect", "main", "--tip-check", "unit"]);
+    let outcome_on_previous_hubs = protect();
+    upgrade_hubs(&cluster, &HUB_NAMES);
+    let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
     let set_check =
         || runner.try_json(&["check", "set", &root, "unit", "passed", "--message", "Fine"]);
     for outcome in [
+        outcome_on_previous_hubs,
         protect(),
         set_check(),
         cluster.run_admin_command(&["branch", "pause", "main"]),
