@@ -3,16 +3,17 @@
 //! While a command changes the tree, `HEAD`, `index` and `packed-refs` are placeholders, on which git fails. Otherwise a
 //! crash would show a checkout as edits.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use weir_os::files::{allow_absence, sync_directory};
 
-use crate::files::{Files, PRIVATE_DIRECTORY, delete_file, link_or_copy_file};
-use crate::index::Index;
+use crate::files::{
+    Files, PRIVATE_DIRECTORY, StagedFile, delete_file, link_or_copy_file, open_regular_file,
+};
 
 /// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
 /// Once the tree has moved, it has the text of the next `HEAD`, with which weir-worktree evaluates `includeIf`.
@@ -65,7 +66,7 @@ impl GuardedFile {
 
     /// A file that is empty or starts with a zero counts too, since a power loss can leave that of a placeholder.
     fn is_placeholder_at(self, path: &Path) -> io::Result<bool> {
-        let Some(file) = allow_absence(File::open(path))? else {
+        let Some(file) = allow_absence(open_regular_file(path))? else {
             return Ok(false);
         };
         let placeholder = self.get_placeholder();
@@ -83,12 +84,10 @@ impl GuardedFile {
     }
 }
 
-/// The content that ends a barrier.
-pub(crate) struct GuardedContent {
+/// The content of the guarded files that name commits.
+pub(crate) struct GuardedRefs {
     pub packed_refs: Vec<u8>,
     pub head: Vec<u8>,
-    /// `None` keeps git's index. git trusts the stat data only of files that are older than the given mtime.
-    pub index: Option<(Index, SystemTime)>,
 }
 
 /// The placeholders of a pending update. Dropping it leaves them.
@@ -141,7 +140,7 @@ impl Barrier {
         self.files.replace_without_sync(PENDING_MARKER, content)
     }
 
-    /// Records that the refs are about to change. Until [`Self::publish`] they are a mix of git's and weir's.
+    /// Records that the refs are about to change. Until [`Self::publish_refs`] they are a mix of git's and weir's.
     pub(crate) fn start_update(&self) -> io::Result<()> {
         self.files.replace_without_sync(UPDATE_MARKER, b"")
     }
@@ -175,31 +174,24 @@ impl Barrier {
         .map(drop)
     }
 
-    /// Writes `content`, and lets git run again. As in git, the index is not synced.
-    pub(crate) fn publish(self, content: &GuardedContent) -> io::Result<()> {
+    /// Puts these files in place. [`Self::publish_index`] must follow.
+    pub(crate) fn publish_refs(&self, head: StagedFile, packed_refs: StagedFile) -> io::Result<()> {
+        head.replace_file(&self.files.join(GuardedFile::Head.get_name()))?;
+        delete_file(&self.files.join(PENDING_MARKER))?;
+        packed_refs.replace_file(&self.files.join(GuardedFile::PackedRefs.get_name()))
+    }
+
+    /// Puts the index at `new_path` in place, or else git's own, and so lets git run again. As in git, it is not synced.
+    ///
+    /// The index comes last. If the tree has moved, the next update after a crash then finds none, and starts again.
+    pub(crate) fn publish_index(self, new_path: Option<&Path>) -> io::Result<()> {
         let files = &self.files;
-        if content.index.is_some() {
-            self.wait_for_index_lock()?;
-        }
-        files.replace_file(GuardedFile::Head.get_name(), &content.head)?;
-        delete_file(&files.join(PENDING_MARKER))?;
-        files.replace_file(GuardedFile::PackedRefs.get_name(), &content.packed_refs)?;
-        // The index comes last. If the tree has moved, the next update after a crash then finds none, and starts again.
         let index_path = files.join(GuardedFile::Index.get_name());
-        if let Some((index, time)) = &content.index {
-            let (file, temporary_path) = files.create_temporary_file("index")?;
-            index.write_to(&file)?;
-            file.set_modified(*time)?;
+        if let Some(new_path) = new_path {
             // ext4 would start to write the file's data at once in a rename that replaces another file.
-            renameat_with(
-                CWD,
-                &temporary_path,
-                CWD,
-                &index_path,
-                RenameFlags::EXCHANGE,
-            )
-            .or_else(|_| fs::rename(&temporary_path, &index_path))?;
-            delete_file(&temporary_path)?;
+            renameat_with(CWD, new_path, CWD, &index_path, RenameFlags::EXCHANGE)
+                .or_else(|_| fs::rename(new_path, &index_path))?;
+            delete_file(new_path)?;
         } else {
             fs::rename(self.locate_previous(GuardedFile::Index)?, &index_path)?;
         }
@@ -210,7 +202,7 @@ impl Barrier {
 
     /// Waits until no git command can put an index of the old position in place. One that takes the lock later finds
     /// that the index is not the one that it has read.
-    fn wait_for_index_lock(&self) -> io::Result<()> {
+    pub(crate) fn wait_for_index_lock(&self) -> io::Result<()> {
         let (lock_path, start_time) = (self.files.join(INDEX_LOCK_FILE), Instant::now());
         while start_time.elapsed() < INDEX_LOCK_TIMEOUT {
             if !lock_path.try_exists()? && GuardedFile::Index.is_placeholder(&self.files)? {

@@ -2,10 +2,10 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use weir_os::files::allow_absence;
+use weir_os::files::{allow_absence, start_writeback};
 
 /// The subdirectory with weir's own files, which git ignores.
 pub(crate) const PRIVATE_DIRECTORY: &str = "weir";
@@ -17,6 +17,20 @@ pub(crate) struct Files {
     /// In a sandbox's tree, an object directory that only the daemon can write. It has the links to the shared packs.
     pub alternate_path: Option<PathBuf>,
     mode: u32,
+}
+
+/// The result of [`Files::stage_file`].
+pub(crate) struct StagedFile {
+    file: File,
+    path: PathBuf,
+}
+
+impl StagedFile {
+    /// Syncs the file, and renames it to `path`.
+    pub(crate) fn replace_file(self, path: &Path) -> io::Result<()> {
+        self.file.sync_data()?;
+        fs::rename(self.path, path)
+    }
 }
 
 impl Files {
@@ -59,12 +73,18 @@ impl Files {
         Ok((file, path))
     }
 
+    /// Writes `content` to a temporary file, and starts to write it to the disk.
+    pub(crate) fn stage_file(&self, label: &str, content: &[u8]) -> io::Result<StagedFile> {
+        let (mut file, path) = self.create_temporary_file(label)?;
+        file.write_all(content)?;
+        start_writeback(&file);
+        Ok(StagedFile { file, path })
+    }
+
     /// Replaces the file `name` atomically, after an fsync of `content`.
     pub(crate) fn replace_file(&self, name: impl AsRef<Path>, content: &[u8]) -> io::Result<()> {
-        let (mut file, temporary_path) = self.create_temporary_file("file")?;
-        file.write_all(content)?;
-        file.sync_data()?;
-        fs::rename(temporary_path, self.join(name))
+        self.stage_file("file", content)?
+            .replace_file(&self.join(name))
     }
 
     /// Replaces the file `name` atomically. A power loss may leave it empty.
@@ -83,6 +103,21 @@ impl Files {
         } else {
             self.replace_file(name, content)
         }
+    }
+}
+
+/// Opens a file for reading. A sandbox can put a FIFO there, on which a plain `open` would block.
+pub(crate) fn open_regular_file(path: &Path) -> io::Result<File> {
+    let file = File::options()
+        .read(true)
+        .custom_flags(libc::O_NONBLOCK)
+        .open(path)?;
+    match file.metadata()?.file_type() {
+        kind if kind.is_file() || kind.is_dir() => Ok(file),
+        _ => Err(io::Error::other(format!(
+            "{} is not a regular file",
+            path.display()
+        ))),
     }
 }
 

@@ -3,7 +3,7 @@
 //! weir writes version 2, which every library reads, or version 3 if an entry has extended flags.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -14,6 +14,8 @@ use gix_index::entry::{Flags, Mode, Stat};
 use sha1::{Digest, Sha1};
 use weir_os::threads::run_concurrently;
 
+use crate::buffer::Buffer;
+use crate::files::open_regular_file;
 use crate::graph::CommitGraph;
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
@@ -31,19 +33,14 @@ const MAX_ENCODED_PATH_LENGTH: usize = 0xfff;
 const MAX_INDEX_BYTES: u64 = 1 << 30;
 /// git reads each block on a thread of its own, and starts one for each 10,000 entries.
 const ENTRIES_PER_BLOCK: usize = 10_000;
-const MODES: [Mode; 4] = [
-    Mode::FILE,
-    Mode::FILE_EXECUTABLE,
-    Mode::SYMLINK,
-    Mode::COMMIT,
-];
 
 /// The signature and the data of an extension.
 pub(crate) type Extension = ([u8; 4], Vec<u8>);
 
 /// An index of version 2 or 3 that is neither split nor sparse.
 pub(crate) struct Index {
-    content: Vec<u8>,
+    /// It has no checksum.
+    content: Buffer,
     /// Where each entry starts in `content`, and then where the last one ends.
     offsets: Vec<u32>,
     /// The entries that have flags, a stage, or no stat data.
@@ -68,12 +65,23 @@ fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
 }
 
 impl<'a> Entry<'a> {
-    /// Returns the entry at the start of `bytes`, if it is whole.
+    /// Returns the entry at the start of `bytes`, if it is whole and has a valid mode.
     fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let path_end = Entry(bytes.get(..FIXED_ENTRY_BYTES + 2).map(|_| bytes)?)
-            .locate_path()?
-            .end;
-        Some(Self(bytes.get(..(path_end + 8) & !7)?))
+        bytes.get(FIXED_ENTRY_BYTES + 1)?;
+        let entry = Self(bytes.get(..(Self(bytes).locate_path()?.end + 8) & !7)?);
+        match entry.get_mode() {
+            Mode::FILE | Mode::FILE_EXECUTABLE | Mode::SYMLINK | Mode::COMMIT => Some(entry),
+            Mode::DIR if entry.is_irregular() => Some(entry),
+            _ => None,
+        }
+    }
+
+    fn get_mode(self) -> Mode {
+        Mode::from_bits_retain(read_u32(self.0, MODE_OFFSET).unwrap_or_default())
+    }
+
+    fn is_irregular(self) -> bool {
+        self.0[FLAGS_OFFSET] >> 4 != 0 || !self.has_stat()
     }
 
     fn locate_path(self) -> Option<Range<usize>> {
@@ -95,7 +103,7 @@ impl<'a> Entry<'a> {
 
     pub(crate) fn get_file(self) -> GitFile {
         GitFile {
-            mode: Mode::from_bits_retain(read_u32(self.0, MODE_OFFSET).unwrap_or_default()),
+            mode: self.get_mode(),
             id: ObjectId::from_bytes_or_panic(&self.0[ID_OFFSET..FLAGS_OFFSET]),
         }
     }
@@ -121,11 +129,10 @@ impl<'a> Entry<'a> {
 }
 
 impl Replacement<'_> {
-    fn encode(&self, content: &mut Vec<u8>) {
-        let (Some(file), Stat { ctime, mtime, .. }) = (self.file, self.stat) else {
-            return;
-        };
-        let start = content.len();
+    /// Replaces `content` with the entry of `file`.
+    fn encode(&self, file: GitFile, content: &mut Vec<u8>) {
+        content.clear();
+        let Stat { ctime, mtime, .. } = self.stat;
         let times = [ctime.secs, ctime.nsecs, mtime.secs, mtime.nsecs];
         let Stat {
             dev,
@@ -151,21 +158,22 @@ impl Replacement<'_> {
             content.extend(((extended_flags.bits() >> 16) as u16).to_be_bytes());
         }
         content.extend(self.path);
-        content.resize(start + ((content.len() - start + 8) & !7), 0);
-    }
-}
-
-impl Default for Index {
-    fn default() -> Self {
-        Self {
-            content: b"DIRC\0\0\0\x02\0\0\0\0".to_vec(),
-            offsets: vec![HEADER_BYTES as u32],
-            irregular_indexes: Vec::new(),
-        }
+        content.resize((content.len() + 8) & !7, 0);
     }
 }
 
 impl Index {
+    /// Returns an index without entries, which can grow by `capacity` bytes.
+    pub(crate) fn with_capacity(capacity: usize) -> io::Result<Self> {
+        let mut content = Buffer::with_capacity(HEADER_BYTES + capacity)?;
+        content.extend(b"DIRC\0\0\0\x02\0\0\0\0");
+        Ok(Self {
+            content,
+            offsets: vec![HEADER_BYTES as u32],
+            irregular_indexes: Vec::new(),
+        })
+    }
+
     /// Returns `None` if the file at `path` starts as an index that weir writes, and is damaged, as after a power loss.
     /// Only `verifies_checksum` finds all such damage.
     pub(crate) fn load(
@@ -173,14 +181,13 @@ impl Index {
         graph: &CommitGraph<'_>,
         verifies_checksum: bool,
     ) -> Result<Option<Self>> {
-        let file = File::open(path)?;
+        let file = open_regular_file(path)?;
         let length = file.metadata()?.len();
         if length > MAX_INDEX_BYTES {
             let message = format!("its {length} bytes exceed the limit of {MAX_INDEX_BYTES}");
             return Err(Error::UnreadableIndex(message));
         }
-        let mut content = Vec::with_capacity(length as usize);
-        file.take(length).read_to_end(&mut content)?;
+        let mut content = Buffer::read_file(&file, length as usize)?;
         if let [b'D', b'I', b'R', b'C', 0, 0, 0, 2 | 3, ..] = content[..] {
             let (body, checksum) = content.split_at(content.len().saturating_sub(CHECKSUM_BYTES));
             // The checksum is zero with `index.skipHash`.
@@ -190,7 +197,8 @@ impl Index {
             {
                 return Ok(None);
             }
-            content.truncate(body.len());
+            let length = body.len();
+            content.truncate(length);
             match Self::parse(content) {
                 Some(index)
                     if [b"link", b"sdir"]
@@ -227,21 +235,16 @@ impl Index {
             flags: entry.flags,
             stat: entry.stat,
         }));
-        Ok(Self::default().splice(&replacements))
+        Ok(Self::with_capacity(0)?.splice(&replacements)?)
     }
 
-    /// `content` has no checksum.
-    fn parse(content: Vec<u8>) -> Option<Self> {
+    fn parse(content: Buffer) -> Option<Self> {
         let count = read_u32(&content, 8)? as usize;
         let mut offsets = Vec::with_capacity(count.min(content.len() / FIXED_ENTRY_BYTES) + 1);
         let (mut offset, mut irregular_indexes) = (HEADER_BYTES, Vec::new());
         for index in 0..count {
             let entry = Entry::parse(&content[offset..])?;
-            let mode = Mode::from_bits_retain(read_u32(entry.0, MODE_OFFSET)?);
-            if !MODES.contains(&mode) && (mode != Mode::DIR || entry.get_flags().is_empty()) {
-                return None;
-            }
-            if !entry.get_flags().is_empty() || !entry.has_stat() {
+            if entry.is_irregular() {
                 irregular_indexes.push(index);
             }
             offsets.push(offset as u32);
@@ -340,27 +343,25 @@ impl Index {
     }
 
     /// Returns these entries after `replacements`, which are sorted by path. The result has no extension.
-    pub(crate) fn splice(&self, replacements: &[Replacement<'_>]) -> Self {
-        let mut new = Self::default();
-        let path_bytes: usize = replacements.iter().map(|row| row.path.len()).sum();
-        // A quarter more holds the extensions.
-        let length =
-            self.content.len() + path_bytes + (FIXED_ENTRY_BYTES + 10) * replacements.len();
-        new.content.reserve(length + length / 4);
+    pub(crate) fn splice(&self, replacements: &[Replacement<'_>]) -> io::Result<Self> {
+        let added_bytes = replacements
+            .iter()
+            .map(|row| FIXED_ENTRY_BYTES + 10 + row.path.len());
+        let entries_end = self.offsets[self.get_entry_count()] as usize;
+        let mut new = Self::with_capacity(entries_end + added_bytes.sum::<usize>())?;
         new.offsets.reserve(self.offsets.len() + replacements.len());
-        let mut next_index = 0;
+        let (mut next_index, mut encoding) = (0, Vec::new());
         for replacement in replacements {
             let replaced = self.find_entries_from(next_index, replacement.path);
             new.copy_entries(self, next_index..replaced.start);
             next_index = replaced.end;
-            if replacement.file.is_some() {
-                let index = new.get_entry_count();
-                replacement.encode(&mut new.content);
-                new.offsets.push(new.content.len() as u32);
-                let entry = new.get_entry(index);
-                if !entry.get_flags().is_empty() || !entry.has_stat() {
-                    new.irregular_indexes.push(index);
+            if let Some(file) = replacement.file {
+                replacement.encode(file, &mut encoding);
+                if Entry(&encoding).is_irregular() {
+                    new.irregular_indexes.push(new.get_entry_count());
                 }
+                new.content.extend(&encoding);
+                new.offsets.push(new.content.len() as u32);
             }
         }
         new.copy_entries(self, next_index..self.get_entry_count());
@@ -369,7 +370,7 @@ impl Index {
         new.content[7] = version;
         let count = new.get_entry_count() as u32;
         new.content[8..HEADER_BYTES].copy_from_slice(&count.to_be_bytes());
-        new
+        Ok(new)
     }
 
     fn copy_entries(&mut self, source: &Self, range: Range<usize>) {
@@ -390,11 +391,13 @@ impl Index {
             .extend(&source.content[start as usize..end as usize]);
     }
 
-    /// Adds `extensions` to the result of [`Self::splice`], and the two with which git reads on several threads.
-    pub(crate) fn append_extensions(&mut self, mut extensions: Vec<Extension>) {
-        let (count, entries_end) = (self.get_entry_count(), self.content.len() as u32);
-        let has_blocks = count >= 2 * ENTRIES_PER_BLOCK;
-        if has_blocks {
+    /// Returns `extensions`, between the two with which git reads a large index on several threads.
+    fn encode_extensions(&self, mut extensions: Vec<Extension>) -> Vec<u8> {
+        let count = self.get_entry_count();
+        let encode_header = |(signature, data): &Extension| {
+            [*signature, (data.len() as u32).to_be_bytes()].concat()
+        };
+        if count >= 2 * ENTRIES_PER_BLOCK {
             let mut table = 1_u32.to_be_bytes().to_vec();
             for start in (0..count).step_by(ENTRIES_PER_BLOCK) {
                 let block = [
@@ -404,33 +407,38 @@ impl Index {
                 table.extend(block.map(u32::to_be_bytes).as_flattened());
             }
             extensions.insert(0, (*b"IEOT", table));
+            let header_hash =
+                Sha1::digest(Vec::from_iter(extensions.iter().flat_map(encode_header)));
+            extensions.push((
+                *b"EOIE",
+                [&self.offsets[count].to_be_bytes()[..], &header_hash].concat(),
+            ));
         }
-        let mut header_hasher = Sha1::new();
+        let mut content = Vec::new();
         for extension in &extensions {
-            header_hasher.update(self.append_extension(extension));
+            content.extend(encode_header(extension));
+            content.extend(&extension.1);
         }
-        if has_blocks {
-            let data = [&entries_end.to_be_bytes()[..], &header_hasher.finalize()].concat();
-            self.append_extension(&(*b"EOIE", data));
-        }
+        content
     }
 
-    /// Returns the extension's header.
-    fn append_extension(&mut self, (signature, data): &Extension) -> Vec<u8> {
-        let header = [*signature, (data.len() as u32).to_be_bytes()].concat();
-        self.content.extend(&header);
-        self.content.extend(data);
-        header
-    }
-
-    /// Writes the index to the empty `file`. The checksum is what keeps a concurrent `git status` from replacing it with
-    /// the index that it read earlier.
-    pub(crate) fn write_to(&self, file: &File) -> io::Result<()> {
-        let (checksum, result) = run_concurrently(
-            || Sha1::digest(&self.content),
-            || file.write_all_at(&self.content, 0),
+    /// Writes the result of [`Self::splice`] to the empty `file`. Other threads hash and write the entries while this one
+    /// runs `build_extensions`.
+    ///
+    /// The checksum keeps a concurrent `git status` from putting back the index that it read earlier.
+    pub(crate) fn write_to(
+        &self,
+        file: &File,
+        build_extensions: impl FnOnce() -> Result<Vec<Extension>>,
+    ) -> Result<()> {
+        let write_entries = || file.write_all_at(&self.content, 0);
+        let ((extensions, result), hasher) = run_concurrently(
+            || run_concurrently(build_extensions, write_entries),
+            || Sha1::new_with_prefix(&*self.content),
         );
         result?;
-        file.write_all_at(&checksum, self.content.len() as u64)
+        let mut suffix = self.encode_extensions(extensions?);
+        suffix.extend(hasher.chain_update(&suffix).finalize());
+        Ok(file.write_all_at(&suffix, self.content.len() as u64)?)
     }
 }

@@ -3,14 +3,16 @@
 
 use std::io::{self, Write};
 use std::ops::Range;
+use std::rc::Rc;
 
 use bstr::ByteSlice;
 use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode};
 
 use crate::HASH_KIND;
+use crate::graph::CommitGraph;
 use crate::index::Index;
-use crate::tree::{GitFile, TreeStore, check_directory_depth, parse_tree};
+use crate::tree::{GitFile, check_directory_depth, parse_tree};
 
 pub(crate) const TREE_EXTENSION: [u8; 4] = *b"TREE";
 
@@ -80,9 +82,11 @@ fn parse_cached_trees(data: &[u8]) -> Option<Vec<CachedTree<'_>>> {
     }
 }
 
+type TreeReader<'a> = dyn FnMut(ObjectId) -> io::Result<Rc<Vec<u8>>> + 'a;
+
 struct Walker<'a, 'b> {
     diff: IndexDiff<'a>,
-    store: &'b mut TreeStore,
+    read_tree: &'b mut TreeReader<'b>,
     cached_data: &'a [u8],
     cached_trees: &'b [CachedTree<'a>],
     /// The first entry that has not been compared.
@@ -129,7 +133,7 @@ impl Walker<'_, '_> {
 
         let (prefix_length, header_offset) = (self.path.len(), self.diff.tree_extension.len());
         let (mut file_count, mut directory_count) = (0, 0);
-        for (name, file) in parse_tree(&self.store.read_tree(id)?)? {
+        for (name, file) in parse_tree(&(self.read_tree)(id)?)? {
             self.path.extend(name);
             if file.mode == Mode::DIR {
                 self.path.push(b'/');
@@ -187,26 +191,50 @@ impl Walker<'_, '_> {
 impl<'a> IndexDiff<'a> {
     pub(crate) fn compute(
         index: &'a Index,
-        tree_id: Option<ObjectId>,
-        store: &mut TreeStore,
+        tree_id: ObjectId,
+        mut read_tree: impl FnMut(ObjectId) -> io::Result<Rc<Vec<u8>>>,
     ) -> io::Result<Self> {
         let cached_data = index.get_extension(&TREE_EXTENSION).unwrap_or_default();
         let cached_trees = parse_cached_trees(cached_data).unwrap_or_default();
         let mut walker = Walker {
-            diff: Self {
-                index,
-                differences: Vec::new(),
-                tree_extension: Vec::new(),
-            },
-            store,
+            diff: Self::create_empty(index),
+            read_tree: &mut read_tree,
             cached_data,
             cached_trees: &cached_trees,
             next_index: 0,
             path: Vec::new(),
         };
-        let tree_id = tree_id.unwrap_or(HASH_KIND.empty_tree());
+        walker.diff.tree_extension.reserve(cached_data.len() + 4096);
         walker.compare_directory(b"", tree_id, cached_trees.first().map(|_| 0))?;
         Ok(walker.diff)
+    }
+
+    /// Compares `index` with a tree that `graph` has, or with the empty one. The result has no `tree_extension`.
+    pub(crate) fn compare_with_stored_tree(
+        index: &'a Index,
+        tree_id: Option<ObjectId>,
+        graph: &CommitGraph<'_>,
+    ) -> io::Result<Self> {
+        let tree_id = tree_id.unwrap_or(HASH_KIND.empty_tree());
+        let data = index.get_extension(&TREE_EXTENSION).unwrap_or_default();
+        if let Some((header, rest)) = data.split_once_str("\n")
+            && header.starts_with(format!("\0{} ", index.get_entry_count()).as_bytes())
+            && rest.starts_with(tree_id.as_slice())
+        {
+            return Ok(Self::create_empty(index));
+        }
+        Self::compute(index, tree_id, |id| match id.is_empty_tree() {
+            true => Ok(Rc::default()),
+            false => graph.require_object(id).map(Rc::new),
+        })
+    }
+
+    fn create_empty(index: &'a Index) -> Self {
+        Self {
+            index,
+            differences: Vec::new(),
+            tree_extension: Vec::new(),
+        }
     }
 
     /// Returns the file, symlink or submodule that the tree has at `path`.

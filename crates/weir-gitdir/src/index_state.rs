@@ -1,7 +1,6 @@
 //! What git's index and its unfinished commands mean for the next commit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::SystemTime;
@@ -12,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path, unescape_path};
 use weir_os::files::allow_absence;
 
-use crate::files::Files;
+use crate::files::{Files, open_regular_file};
 use crate::graph::CommitGraph;
 use crate::index::{Entry, Index};
 use crate::index_diff::IndexDiff;
@@ -20,7 +19,7 @@ use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
 use crate::submodules::{SubmoduleChange, list_submodule_changes};
-use crate::tree::{GitFile, TreeStore};
+use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
 
 /// The files that exist while a sequence of commits is stopped, with the git command that continues it.
@@ -129,8 +128,8 @@ pub(crate) struct IndexVersion {
 }
 
 impl IndexVersion {
-    pub(crate) fn read(files: &Files) -> io::Result<Option<Self>> {
-        let Some(file) = allow_absence(File::open(files.join("index")))? else {
+    pub(crate) fn read(path: &std::path::Path) -> io::Result<Option<Self>> {
+        let Some(file) = allow_absence(open_regular_file(path))? else {
             return Ok(None);
         };
         let metadata = file.metadata()?;
@@ -173,8 +172,7 @@ impl IndexState {
             None => graph.find_bases(record.head.commit.as_slice())?.pop(),
         };
         let base_tree = base.map(|base| graph.find_tree(base.git_id)).transpose()?;
-        let store = &mut TreeStore::open(files)?;
-        let diff = IndexDiff::compute(index, base_tree, store)?;
+        let diff = IndexDiff::compare_with_stored_tree(index, base_tree, graph)?;
         let flagged_entries = index
             .iterate_irregular_entries()
             .filter(|entry| !entry.get_flags().is_empty());

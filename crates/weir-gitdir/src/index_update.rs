@@ -2,10 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use gix_index::entry::{Flags, Mode, Stat};
+use rustix::fs::{AtFlags, statat};
 use weir_format::validate_path;
 use weir_history::HistoryError;
 use weir_os::threads::map_parallel;
@@ -18,23 +22,74 @@ use crate::monitor::add_monitor_extensions;
 use crate::objects::{ObjectCache, choose_thread_count};
 use crate::resets::hash_file;
 use crate::tree::{EditRule, GitFile, TreeBuilder};
-use crate::{Error, IndexState, Result, Scan, Target};
+use crate::{IndexState, Result, Scan, Target, Time};
 
-/// Returns the index of the checked-out manifest, and its mtime. The entries of `old_index` that stay keep their stat data.
+/// What an update knows of the index that it replaces.
+pub(crate) struct OldIndex {
+    /// `None` if the command has not read it.
+    pub index: Option<Index>,
+    /// As for [`Index::load`].
+    pub verifies_checksum: bool,
+    /// The files that weir has written again with their checked-out content.
+    pub rewritten_paths: BTreeSet<Vec<u8>>,
+}
+
+/// An index that has not been written.
+pub(crate) struct NewIndex {
+    index: Index,
+    tree_extension: Option<Vec<u8>>,
+    old_index: Index,
+    scan: Scan,
+}
+
+impl NewIndex {
+    /// Writes the index to a temporary file, and returns its path. `other_work` runs meanwhile.
+    pub(crate) fn write(
+        self,
+        files: &Files,
+        target: &Target<'_>,
+        other_work: impl FnOnce() -> Result<()>,
+    ) -> Result<PathBuf> {
+        let (file, path) = files.create_temporary_file("index")?;
+        let mut modified_time = self.scan.time;
+        self.index.write_to(&file, || {
+            let mut extensions =
+                Vec::from_iter(self.tree_extension.map(|data| (TREE_EXTENSION, data)));
+            let indexes = [&self.old_index, &self.index];
+            modified_time =
+                add_monitor_extensions(&mut extensions, files, target, &self.scan, indexes)?;
+            drop(self.old_index);
+            other_work().map(|()| extensions)
+        })?;
+        // git trusts the stat data only of files that are older than the index.
+        file.set_modified(modified_time)?;
+        Ok(path)
+    }
+
+    /// Whether it has exactly the files of the checked-out manifest.
+    pub(crate) fn equals_head(&self) -> bool {
+        self.tree_extension.is_some()
+    }
+}
+
+/// Returns the index of the checked-out manifest. The entries of `old_index` that stay keep their stat data, apart from
+/// those of `rewritten_paths`.
 ///
 /// A pending merge's result is staged with its submodules, as in git. Otherwise `git clean` and `git restore` would drop the other side's
 /// changes, and the merge commit would revert them. The added files and flags of `kept_state` stay.
 pub(crate) fn build_index(
-    (git_files, target): (&Files, &Target<'_>),
+    target: &Target<'_>,
     kept_state: &IndexState,
-    (old_index, scan): (&Index, &Scan),
+    (old_index, rewritten_paths, scan): (Index, &BTreeSet<Vec<u8>>, Scan),
     mut trees: TreeBuilder<'_>,
     objects: &mut ObjectCache<'_>,
-) -> Result<(Index, SystemTime)> {
+) -> Result<NewIndex> {
     let head_tree_id =
         trees.write_manifest_tree(target.position.parents.first().copied(), objects)?;
     let staged_paths = stage_files(target, kept_state, &mut trees, objects)?;
-    let diff = IndexDiff::compute(old_index, Some(trees.root_id), &mut trees.store)?;
+    let diff = IndexDiff::compute(&old_index, trees.root_id, |id| {
+        trees.store.read_tree(id, objects)
+    })?;
 
     // An edit of the same size in the second of a file's stat data would go unnoticed once the index is newer.
     let mut paths = Vec::from_iter(scan.changed_paths.iter().map(|path| &path[..]));
@@ -44,6 +99,7 @@ pub(crate) fn build_index(
             .map(|entry| entry.get_path()),
     );
     paths.extend(kept_state.hidden_files.keys().map(|path| &*path.0));
+    paths.extend(rewritten_paths.iter().map(|path| &path[..]));
     paths.extend(&staged_paths);
     let mut files = Vec::from_iter(
         diff.differences
@@ -58,24 +114,7 @@ pub(crate) fn build_index(
     files.sort_by_key(|&(path, _)| path);
     files.dedup_by_key(|&mut (path, _)| path);
 
-    let build_replacement = |(): &mut (), &(path, file): &(&'_ [u8], Option<GitFile>)| {
-        // `git merge --abort` fails on a staged file without stat data.
-        let is_verified = || match staged_paths.contains(path) {
-            true => hash_file(&target.tree_root.join(OsStr::from_bytes(path)))
-                .is_ok_and(|found| found == file),
-            false => scan
-                .changed_paths
-                .binary_search_by(|other| other[..].cmp(path))
-                .is_err(),
-        };
-        let has_stat = file.is_some() && validate_path(path).is_ok() && is_verified();
-        Ok::<_, Error>(
-            has_stat
-                .then(|| read_unchanged_stat(target, scan.time, path))
-                .flatten(),
-        )
-    };
-    let stats = map_parallel(&files, choose_thread_count(), || (), build_replacement)?;
+    let stats = read_stats(target, &scan, &staged_paths, &files)?;
     let mut replacements =
         Vec::from_iter(
             files
@@ -89,23 +128,22 @@ pub(crate) fn build_index(
                         Some(file) if file.mode == Mode::COMMIT => Flags::ASSUME_VALID,
                         _ => kept_state.get_flags(path),
                     },
-                    stat: stat.unwrap_or_default(),
+                    stat,
                 }),
         );
     if !target.conflicted_paths.is_empty() {
         replacements.extend(list_conflict_stages(target, objects)?);
         replacements.sort_by_key(|replacement| replacement.path);
     }
-    let mut index = old_index.splice(&replacements);
-    let mut extensions = Vec::new();
     // git must not find a tree id for staged files, since no pack has those trees.
-    if trees.root_id == head_tree_id && staged_paths.is_empty() && !head_tree_id.is_empty_tree() {
-        extensions.push((TREE_EXTENSION, diff.tree_extension));
-    }
-    let indexes = [old_index, &index];
-    let modified_time = add_monitor_extensions(&mut extensions, git_files, target, scan, indexes)?;
-    index.append_extensions(extensions);
-    Ok((index, modified_time))
+    let equals_head =
+        trees.root_id == head_tree_id && staged_paths.is_empty() && !head_tree_id.is_empty_tree();
+    Ok(NewIndex {
+        index: old_index.splice(&replacements)?,
+        tree_extension: equals_head.then_some(diff.tree_extension),
+        old_index,
+        scan,
+    })
 }
 
 /// Applies the pending merge and the added files to `trees`, and returns their paths.
@@ -132,24 +170,74 @@ fn stage_files<'a>(
         _ => None,
     };
     if merged_submodules.is_some() {
-        trees.remove_submodules()?;
+        trees.remove_submodules(objects)?;
     }
     trees.set_files(&Vec::from_iter(merged_files.clone()), objects)?;
-    trees.add_submodules(merged_submodules.unwrap_or_default())?;
+    trees.add_submodules(merged_submodules.unwrap_or_default(), objects)?;
     let added_files = kept_state.added_files.iter();
     let mut added_files =
         Vec::from_iter(added_files.map(|(path, added)| (&*path.0, Some(added.file))));
     added_files.retain(|(path, _)| !conflicted_paths.contains(path));
-    trees.edit_root(&added_files, EditRule::AddIfFree)?;
+    trees.edit_root(&added_files, EditRule::AddIfFree, objects)?;
     Ok(merged_files
         .into_keys()
         .chain(added_files.iter().map(|&(path, _)| path))
         .collect())
 }
 
-/// Returns the stat data of `path`, unless the file may have changed since `scan_time`.
-fn read_unchanged_stat(target: &Target<'_>, scan_time: SystemTime, path: &[u8]) -> Option<Stat> {
-    let path = target.tree_root.join(OsStr::from_bytes(path));
-    let stat = Stat::from_fs(&gix_index::fs::Metadata::from_path_no_follow(&path).ok()?).ok()?;
-    (SystemTime::from(stat.ctime) < scan_time).then_some(stat)
+/// Returns the stat data of each of `files`. It is zero unless the file had that content from `scan` until now.
+fn read_stats(
+    target: &Target<'_>,
+    scan: &Scan,
+    staged_paths: &BTreeSet<&[u8]>,
+    files: &[(&[u8], Option<GitFile>)],
+) -> io::Result<Vec<Stat>> {
+    let mounted_stats =
+        (target.read_mounted_stats)(&Vec::from_iter(files.iter().map(|&(path, _)| path)));
+    let root = File::open(target.tree_root)?;
+    let read_stat = |&index: &usize| {
+        let (path, file) = (files[index].0, files[index].1?);
+        // A path from the old index can be anything.
+        validate_path(path).ok()?;
+        // `git merge --abort` fails on a staged file without stat data.
+        if staged_paths.contains(path) {
+            let found = hash_file(&target.tree_root.join(OsStr::from_bytes(path)));
+            found.ok()?.filter(|&found| found == file)?;
+        } else {
+            scan.changed_paths
+                .binary_search_by(|other| other[..].cmp(path))
+                .err()?;
+        }
+        let stat = match mounted_stats.get(index) {
+            Some(&Some(stat)) => stat,
+            _ => convert_stat(statat(&root, path, AtFlags::SYMLINK_NOFOLLOW).ok()?),
+        };
+        (SystemTime::from(stat.ctime) < scan.time).then_some(stat)
+    };
+    let indexes = Vec::from_iter(0..files.len());
+    map_parallel(
+        &indexes,
+        choose_thread_count(),
+        || (),
+        |(), index| Ok(read_stat(index).unwrap_or_default()),
+    )
+}
+
+/// git keeps the low 32 bits of each field.
+fn convert_stat(stat: rustix::fs::Stat) -> Stat {
+    Stat {
+        mtime: Time {
+            secs: stat.st_mtime as u32,
+            nsecs: stat.st_mtime_nsec as u32,
+        },
+        ctime: Time {
+            secs: stat.st_ctime as u32,
+            nsecs: stat.st_ctime_nsec as u32,
+        },
+        dev: stat.st_dev as u32,
+        ino: stat.st_ino as u32,
+        uid: stat.st_uid,
+        gid: stat.st_gid,
+        size: stat.st_size as u32,
+    }
 }

@@ -8,6 +8,7 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 mod barrier;
+mod buffer;
 mod commits;
 mod conflicts;
 mod directory;
@@ -44,6 +45,7 @@ mod update;
 use std::path::Path;
 use std::time::SystemTime;
 
+pub use gix_index::entry::{Stat, stat::Time};
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
 use weir_history::{History, PickDirection};
@@ -118,6 +120,8 @@ pub struct Target<'a> {
     pub is_detached: bool,
     /// Compares the files with the checked-out manifest. Only an update that replaces the index calls it.
     pub scan_tree: &'a (dyn Fn() -> std::io::Result<Scan> + Sync),
+    /// Returns the stat data of those of the paths that a mount's server knows to be unedited. The list may be empty.
+    pub read_mounted_stats: &'a (dyn Fn(&[&[u8]]) -> Vec<Option<Stat>> + Sync),
     /// What the pending merge left at the paths that it changed.
     pub merged_files: Vec<(&'a [u8], Option<FileState>)>,
     /// The paths at which the pending merge had conflicts.

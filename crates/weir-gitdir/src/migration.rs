@@ -86,7 +86,7 @@ pub(crate) fn migrate_commits(
     let graph = CommitGraph::open(files, &old_record)?;
     let mut objects = ObjectCache::open(files, &record.packs, target)?;
     record.commits.clear();
-    let mut trees = TreeBuilder::open(files, record, target.history)?;
+    let mut trees = TreeBuilder::open(record, target.history, &mut objects)?;
     let mut writer = CommitWriter {
         target,
         directory_id: &record.directory_id,

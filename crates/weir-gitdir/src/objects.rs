@@ -125,9 +125,8 @@ impl<'a> ObjectCache<'a> {
             .add_entry(id, &encode_stored_entry(kind, object))
     }
 
-    /// Returns the tree `id`, which an earlier update wrote.
-    #[allow(dead_code)]
-    pub(crate) fn read_tree(&mut self, id: ObjectId) -> io::Result<Vec<u8>> {
+    /// Returns the tree or commit `id`, which an earlier update wrote.
+    pub(crate) fn read_object(&mut self, id: ObjectId) -> io::Result<Vec<u8>> {
         for PrivatePack { pack, index, file } in self.private_packs.iter_mut().rev() {
             if let Some(entry_index) = index.lookup(id) {
                 let offset = index
@@ -140,7 +139,7 @@ impl<'a> ObjectCache<'a> {
                 return decode_entry(file, pack.byte_count, offset);
             }
         }
-        Err(io::Error::other(format!("the git tree {id} is missing")))
+        Err(io::Error::other(format!("the git object {id} is missing")))
     }
 
     /// Makes `contents` present. It compresses only those that no pack of the tree or the leaf has.

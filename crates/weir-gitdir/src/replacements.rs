@@ -48,7 +48,7 @@ pub(crate) fn write_replacements(
         }
         let original = match new_commits.get(&record.git_id) {
             Some(object) => object.clone(),
-            None => objects.read_tree(record.git_id)?,
+            None => objects.read_object(record.git_id)?,
         };
         let (headers, message) =
             original.split_at(original.find(b"\n\n").unwrap_or(original.len()));

@@ -17,7 +17,7 @@ use crate::index_diff::IndexDiff;
 use crate::record::{Ancestry, CommitRecord, Record};
 use crate::reflog::Reflog;
 use crate::resets::count_undone_lines;
-use crate::tree::{GitFile, TreeStore};
+use crate::tree::GitFile;
 use crate::{HASH_KIND, TreePath};
 
 /// The new version of each path that a private commit or the index changes, and whether a merge brought that version.
@@ -73,7 +73,7 @@ pub(crate) fn list_reverted_paths(
         mark_merged_files(record, graph, parents, &mut staged_edit)?;
     }
     let contained_commits = graph.find_reachable_commits(&bases);
-    let merged_sides = read_merged_sides(files, record, graph, parents, diff.index)?;
+    let merged_sides = read_merged_sides(record, graph, parents, diff.index)?;
     let mut reverted_paths = Vec::new();
     for commit in &record.commits {
         let is_named = named_ids.contains(&commit.git_id);
@@ -211,7 +211,6 @@ fn list_staged_changes(diff: &IndexDiff<'_>) -> Edit {
 }
 
 fn read_merged_sides<'a>(
-    files: &Files,
     record: &Record,
     graph: &CommitGraph<'_>,
     parents: &[Id],
@@ -225,7 +224,7 @@ fn read_merged_sides<'a>(
             continue;
         };
         let tree_id = graph.find_tree(their_commit.git_id)?;
-        let diff = IndexDiff::compute(git_index, Some(tree_id), &mut TreeStore::open(files)?)?;
+        let diff = IndexDiff::compare_with_stored_tree(git_index, Some(tree_id), graph)?;
         let mut edit = list_staged_changes(&diff);
         let mut parents = parents.to_vec();
         parents.swap(0, index);

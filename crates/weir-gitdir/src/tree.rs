@@ -9,7 +9,7 @@ use bstr::ByteSlice;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
-use gix_object::{FindExt, Kind, TreeRefIter};
+use gix_object::{CommitRefIter, Kind, TreeRefIter};
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_PATH_BYTES;
 use weir_format::path::iterate_ancestors;
@@ -17,8 +17,6 @@ use weir_format::{FileState, Id};
 use weir_history::{History, SHA1_ID_LENGTH, Submodules, convert_submodule_id, find_submodules};
 
 use crate::error::convert_error;
-use crate::files::Files;
-use crate::graph::CommitGraph;
 use crate::objects::{ObjectCache, hash_object};
 use crate::record::Record;
 use crate::{HASH_KIND, Result};
@@ -130,35 +128,24 @@ pub(crate) enum EditRule {
 }
 
 /// The tree objects of a git directory, and new ones.
+#[derive(Default)]
 pub(crate) struct TreeStore {
-    database: gix_odb::Handle,
     new_trees: HashMap<ObjectId, Rc<Vec<u8>>>,
-    /// Those of `new_trees` that no pack has got.
-    unwritten_ids: HashSet<ObjectId>,
+    /// Those of `new_trees` that have been given to a pack.
+    written_ids: HashSet<ObjectId>,
 }
 
 impl TreeStore {
-    pub(crate) fn open(files: &Files) -> io::Result<Self> {
-        Ok(Self {
-            database: gix_odb::at(files.join("objects"), HASH_KIND)?,
-            new_trees: HashMap::from_iter([(HASH_KIND.empty_tree(), Rc::default())]),
-            unwritten_ids: HashSet::from_iter([HASH_KIND.empty_tree()]),
-        })
-    }
-
-    pub(crate) fn read_tree(&mut self, id: ObjectId) -> io::Result<Rc<Vec<u8>>> {
-        if let Some(object) = self.new_trees.get(&id) {
-            return Ok(Rc::clone(object));
+    pub(crate) fn read_tree(
+        &self,
+        id: ObjectId,
+        objects: &mut ObjectCache<'_>,
+    ) -> io::Result<Rc<Vec<u8>>> {
+        match self.new_trees.get(&id) {
+            Some(object) => Ok(Rc::clone(object)),
+            None if id.is_empty_tree() => Ok(Rc::default()),
+            None => objects.read_object(id).map(Rc::new),
         }
-        let mut object = Vec::new();
-        let length = self
-            .database
-            .find(&id, &mut object)
-            .map_err(convert_error)?
-            .data
-            .len();
-        object.truncate(length);
-        Ok(Rc::new(object))
     }
 
     /// Returns the tree `id` after `changes`, which are sorted by path. Its directory's prefix has `prefix_length` bytes.
@@ -167,13 +154,13 @@ impl TreeStore {
         id: ObjectId,
         prefix_length: usize,
         changes: &[(&[u8], Option<GitFile>)],
-        rule: EditRule,
+        (rule, objects): (EditRule, &mut ObjectCache<'_>),
     ) -> io::Result<ObjectId> {
         if changes.is_empty() {
             return Ok(id);
         }
         check_directory_depth(prefix_length)?;
-        let old_object = self.read_tree(id)?;
+        let old_object = self.read_tree(id, objects)?;
         let entries = parse_tree(&old_object)?;
         let mut object = Vec::with_capacity(old_object.len());
         let (mut changes, mut next_index) = (changes, 0);
@@ -198,7 +185,12 @@ impl TreeStore {
                     .take_while(|(path, _)| path.starts_with(prefix))
                     .count();
                 let old_id = old_file.map_or(HASH_KIND.empty_tree(), |file| file.id);
-                let id = self.edit_tree(old_id, prefix.len(), &changes[..change_count], rule)?;
+                let id = self.edit_tree(
+                    old_id,
+                    prefix.len(),
+                    &changes[..change_count],
+                    (rule, objects),
+                )?;
                 new_file = (!id.is_empty_tree()).then_some(GitFile {
                     mode: Mode::DIR,
                     id,
@@ -221,18 +213,18 @@ impl TreeStore {
             encode_entry(entry, &mut object);
         }
         let id = hash_object(Kind::Tree, &object)?;
-        if self.new_trees.insert(id, Rc::new(object)).is_none() {
-            self.unwritten_ids.insert(id);
-        }
+        self.new_trees.insert(id, Rc::new(object));
         Ok(id)
     }
 
     /// Writes the new trees that `root_id` reaches.
     fn write_trees(&mut self, root_id: ObjectId, objects: &mut ObjectCache<'_>) -> io::Result<()> {
+        self.new_trees.entry(HASH_KIND.empty_tree()).or_default();
         let mut stack = vec![root_id];
         while let Some(id) = stack.pop() {
-            if self.unwritten_ids.remove(&id) {
-                let object = &self.new_trees[&id];
+            if let Some(object) = self.new_trees.get(&id)
+                && self.written_ids.insert(id)
+            {
                 objects.write_hashed_object(Kind::Tree, id, object)?;
                 let directories = parse_tree(object)?
                     .into_iter()
@@ -258,22 +250,28 @@ pub(crate) struct TreeBuilder<'a> {
 
 impl<'a> TreeBuilder<'a> {
     /// Starts from the tree of the position in `record`, or of another of its commits, or from the empty tree.
-    pub(crate) fn open(files: &Files, record: &Record, history: &'a History) -> Result<Self> {
+    pub(crate) fn open(
+        record: &Record,
+        history: &'a History,
+        objects: &mut ObjectCache<'_>,
+    ) -> Result<Self> {
         let mut builder = Self {
             history,
-            store: TreeStore::open(files)?,
+            store: TreeStore::default(),
             manifest_id: None,
             root_id: HASH_KIND.empty_tree(),
             written_ids: HashMap::default(),
             aliased_submodule_ids: BTreeSet::new(),
         };
-        let graph = CommitGraph::open(files, record)?;
         // A reclone may have dropped the manifest.
         if let Some(commit) = record.find_position_commit().or(record.commits.last())
             && history.load_tree(commit.manifest_id).is_ok()
         {
             builder.manifest_id = Some(commit.manifest_id);
-            builder.root_id = graph.find_tree(commit.git_id)?;
+            let object = objects.read_object(commit.git_id)?;
+            builder.root_id = CommitRefIter::from_bytes(&object, HASH_KIND)
+                .tree_id()
+                .map_err(convert_error)?;
         }
         Ok(builder)
     }
@@ -289,14 +287,14 @@ impl<'a> TreeBuilder<'a> {
         } else if id.is_none() {
             self.root_id = HASH_KIND.empty_tree();
         } else if id != self.manifest_id {
-            self.remove_submodules()?;
+            self.remove_submodules(objects)?;
             let changes =
                 (self.history.load_tree(self.manifest_id)?).diff(&self.history.load_tree(id)?);
             self.set_files(
                 &Vec::from_iter(changes.iter().map(|change| (&*change.path, change.new))),
                 objects,
             )?;
-            self.add_submodules(self.list_submodules(id)?)?;
+            self.add_submodules(self.list_submodules(id)?, objects)?;
             self.store.write_trees(self.root_id, objects)?;
         }
         self.manifest_id = id;
@@ -312,14 +310,18 @@ impl<'a> TreeBuilder<'a> {
     }
 
     /// Removes the submodules of the current manifest.
-    pub(crate) fn remove_submodules(&mut self) -> Result<()> {
+    pub(crate) fn remove_submodules(&mut self, objects: &mut ObjectCache<'_>) -> Result<()> {
         let submodules = self.list_submodules(self.manifest_id)?;
         let changes = Vec::from_iter(submodules.keys().map(|path| (&path[..], None)));
-        self.edit_root(&changes, EditRule::RemoveOnlySubmodules)
+        self.edit_root(&changes, EditRule::RemoveOnlySubmodules, objects)
     }
 
     /// Files take precedence.
-    pub(crate) fn add_submodules(&mut self, submodules: Submodules) -> Result<()> {
+    pub(crate) fn add_submodules(
+        &mut self,
+        submodules: Submodules,
+        objects: &mut ObjectCache<'_>,
+    ) -> Result<()> {
         let mut changes = Vec::new();
         for (path, commit) in &submodules {
             let sha1_id = convert_submodule_id(commit, SHA1_ID_LENGTH);
@@ -338,7 +340,7 @@ impl<'a> TreeBuilder<'a> {
                 ));
             }
         }
-        self.edit_root(&changes, EditRule::AddIfFree)
+        self.edit_root(&changes, EditRule::AddIfFree, objects)
     }
 
     /// Sets or removes `files`, which are sorted by path, and writes their blobs.
@@ -357,7 +359,7 @@ impl<'a> TreeBuilder<'a> {
                 .iter()
                 .map(|&(path, file)| (path, file.map(convert_file))),
         );
-        self.edit_root(&changes, EditRule::Replace)
+        self.edit_root(&changes, EditRule::Replace, objects)
     }
 
     /// Applies `changes`, which are sorted by path, without writing a tree.
@@ -365,8 +367,11 @@ impl<'a> TreeBuilder<'a> {
         &mut self,
         changes: &[(&[u8], Option<GitFile>)],
         rule: EditRule,
+        objects: &mut ObjectCache<'_>,
     ) -> Result<()> {
-        self.root_id = self.store.edit_tree(self.root_id, 0, changes, rule)?;
+        self.root_id = self
+            .store
+            .edit_tree(self.root_id, 0, changes, (rule, objects))?;
         Ok(())
     }
 }

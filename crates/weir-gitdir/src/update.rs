@@ -10,14 +10,14 @@ use weir_format::path::is_within;
 use weir_os::files::allow_absence;
 use weir_os::threads::run_concurrently;
 
-use crate::barrier::{Barrier, DISCARDED_INDEX_FILE, GuardedContent, GuardedFile};
+use crate::barrier::{Barrier, DISCARDED_INDEX_FILE, GuardedFile, GuardedRefs};
 use crate::commits::{CommitWriter, REMOTE_PREFIX, WrittenHistory};
 use crate::files::{Files, delete_file};
 use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
 use crate::index::Index;
 use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
-use crate::index_update::build_index;
+use crate::index_update::{NewIndex, OldIndex, build_index};
 use crate::links::KnownAncestry;
 use crate::objects::ObjectCache;
 use crate::prune::find_used_commits;
@@ -67,15 +67,14 @@ struct LinkedHistory {
 
 /// Writes everything but the guarded files, whose content it returns, and makes `record` describe the result.
 ///
-/// Unless `has_moved`, git keeps its index and the private commits of its `HEAD`. `verifies_checksum` is as for
-/// [`Index::load`].
+/// Unless `has_moved`, git keeps its index and the private commits of its `HEAD`.
 pub(crate) fn prepare_update(
     files: &Files,
     barrier: &Barrier,
     record: &mut Record,
     target: &Target<'_>,
-    (has_moved, verifies_checksum): (bool, bool),
-) -> Result<GuardedContent> {
+    (has_moved, old_index): (bool, &mut OldIndex),
+) -> Result<(GuardedRefs, Option<NewIndex>)> {
     let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
     let old_head_path = barrier.locate_previous(GuardedFile::Head)?;
     if has_moved {
@@ -89,19 +88,20 @@ pub(crate) fn prepare_update(
     }
 
     let mut objects = ObjectCache::open(files, &record.packs, target)?;
-    let mut trees = TreeBuilder::open(files, record, target.history)?;
+    let mut trees = TreeBuilder::open(record, target.history, &mut objects)?;
+    let load_old_index = || {
+        let record = Record::default();
+        let graph = CommitGraph::open(files, &record).ok()?;
+        Index::load(
+            &files.join(DISCARDED_INDEX_FILE),
+            &graph,
+            old_index.verifies_checksum,
+        )
+        .ok()?
+    };
     let read_index_inputs = || -> Result<_> {
-        let (path, record) = (files.join(DISCARDED_INDEX_FILE), Record::default());
-        // Without the old index, each file gets new stat data.
-        let old_index = Index::load(
-            &path,
-            &CommitGraph::open(files, &record)?,
-            verifies_checksum,
-        );
-        Ok((
-            old_index.ok().flatten().unwrap_or_default(),
-            (target.scan_tree)()?,
-        ))
+        let loaded_index = old_index.index.is_none().then(load_old_index).flatten();
+        Ok((loaded_index, (target.scan_tree)()?))
     };
     let (history, index_inputs) = run_concurrently(
         || write_history(files, record, target, &old, &mut trees, &mut objects),
@@ -114,11 +114,15 @@ pub(crate) fn prepare_update(
     write_replaced_refs(files, &mut changes)?;
 
     let mut index = None;
-    if let Some((old_index, scan)) = index_inputs? {
+    if let Some((loaded_index, scan)) = index_inputs? {
+        // Without the old index, each file gets new stat data.
+        let base = (old_index.index.take().or(loaded_index))
+            .map_or_else(|| Index::with_capacity(0), Ok)?;
+        let inputs = (base, &old_index.rewritten_paths, scan);
         index = Some(build_index(
-            (files, target),
+            target,
             &record.index,
-            (&old_index, &scan),
+            inputs,
             trees,
             &mut objects,
         )?);
@@ -138,10 +142,9 @@ pub(crate) fn prepare_update(
     }
     record.replacement_ids = history.replacements.values().copied().collect();
     changes.extend((history.replacements.into_iter()).map(|(name, id)| (name, Some(id))));
-    let content = GuardedContent {
+    let content = GuardedRefs {
         packed_refs: refs.apply_changes(&changes)?,
         head: head.encode(),
-        index,
     };
     record.position = Some(target.position.clone());
     record.head = head;
@@ -150,7 +153,7 @@ pub(crate) fn prepare_update(
     record.refs.extend(history.written.refs);
     write_remote_head(files, record)?;
     exclude_metadata_directory(files)?;
-    Ok(content)
+    Ok((content, index))
 }
 
 fn read_old_state(
@@ -391,7 +394,7 @@ fn prune_history(
     // The gap commits are inserted again, for exactly the commits that remain.
     let mut objects = ObjectCache::open(files, &record.packs, target)?;
     let writers = (
-        &mut TreeBuilder::open(files, record, target.history)?,
+        &mut TreeBuilder::open(record, target.history, &mut objects)?,
         &mut objects,
     );
     history.link_commits(files, record, target, &gaps, HashMap::default(), writers)?;

@@ -35,6 +35,8 @@ pub struct TreeContext<'a> {
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
     /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
     pub warnings: Option<&'a (dyn Fn(Warning) + Sync)>,
+    /// Receives each path that an update writes although the two manifests agree on it.
+    pub rewritten_paths: Option<&'a Mutex<Vec<Vec<u8>>>>,
     /// Receives the duration of each stage.
     pub timings: Option<&'a StageTimings>,
 }
@@ -63,6 +65,7 @@ impl<'a> TreeContext<'a> {
             is_own_commit: &|_| false,
             progress: None,
             warnings: None,
+            rewritten_paths: None,
             timings: None,
         }
     }

@@ -89,6 +89,10 @@ impl GitDirectories {
         }
     }
 
+    pub(super) fn find_entry(&self, tree_root: &Path) -> Option<Arc<GitEntry>> {
+        self.entries.lock().get(tree_root).cloned()
+    }
+
     /// Forgets the unused entries without a directory, and those whose directory has been deleted or moved.
     pub fn release_deleted(&self) {
         let entries = Vec::from_iter(self.entries.lock().values().cloned());

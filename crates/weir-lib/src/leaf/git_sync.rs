@@ -167,11 +167,16 @@ pub(super) fn run_synchronized<T>(
             session,
         )?);
     }
+    let rewritten_paths = parking_lot::Mutex::default();
     let result = operation(weir_worktree::TreeContext {
         git: git.as_ref(),
+        rewritten_paths: Some(&rewritten_paths),
         ..tree_context
     });
     drop(git);
+    if let Some(directory) = &mut *guard {
+        directory.mark_rewritten(rewritten_paths.into_inner());
+    }
     if access.changes_tree() && result.is_ok() {
         let detachment = Detachment::load(session.tree_root)?;
         if attaches_head

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use weir_format::{Id, Kind, Ledger, escape_path};
-use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Target};
+use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Stat, Target, Time};
 use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
 use weir_node::Connectivity;
 use weir_protocol::Tag;
 use weir_sync::{NodeState, Request, Response};
+use weir_worktree::mount::MountedStat;
 use weir_worktree::{TreeState, WorkingTree};
 
 use super::git_sync::invalidate_git_directory;
@@ -111,6 +112,12 @@ impl Session<'_> {
 /// A command can use other trees than its own, and can end without [`super::finish_command`].
 impl Drop for Session<'_> {
     fn drop(&mut self) {
+        if let Some(entry) = self.leaf.git_directories.find_entry(self.tree_root)
+            && let Some(mut guard) = entry.directory.try_lock()
+            && let Some(directory) = guard.as_mut().filter(|open| !open.is_pending())
+        {
+            directory.release_index();
+        }
         if !std::thread::panicking()
             && let Err(error) = self.run_pending_update(Duration::ZERO)
         {
@@ -138,6 +145,27 @@ fn scan_tree(
             .map(|change| change.path)
             .collect(),
     })
+}
+
+/// An `lstat` in a mounted tree is a request to its server, and leaves an inode in the kernel's memory.
+fn read_mounted_stats(tree: &WorkingTree, paths: &[&[u8]], leaf: &Leaf) -> Vec<Option<Stat>> {
+    let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
+    let stats = tree.read_mounted_stats(weir_worktree::TreeContext::new(history, &sink), paths);
+    let convert_time = |nanoseconds: i64| Time {
+        secs: nanoseconds.div_euclid(1_000_000_000) as u32,
+        nsecs: nanoseconds.rem_euclid(1_000_000_000) as u32,
+    };
+    let convert_stat = |stat: MountedStat| Stat {
+        mtime: convert_time(stat.modified),
+        ctime: convert_time(stat.changed),
+        dev: stat.device as u32,
+        ino: stat.inode as u32,
+        uid: stat.user_id,
+        gid: stat.group_id,
+        size: stat.size as u32,
+    };
+    let stats = stats.ok().flatten().unwrap_or_default().into_iter();
+    stats.map(|stat| stat.map(convert_stat)).collect()
 }
 
 fn run_update(
@@ -188,6 +216,7 @@ fn run_update(
         is_detached: Detachment::load(tree_root)?.contains(&position),
         position,
         scan_tree: &|| scan_tree(&tree, start_time, leaf).map_err(std::io::Error::other),
+        read_mounted_stats: &|paths| read_mounted_stats(&tree, paths, leaf),
         merged_files: merges
             .clone()
             .flat_map(|merge| merge.iterate_results())

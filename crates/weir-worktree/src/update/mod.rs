@@ -221,6 +221,9 @@ pub(crate) fn apply_update(
         prefetched,
         log,
     };
+    if let Some(paths) = context.rewritten_paths {
+        paths.lock().extend(update.overrides.keys().cloned());
+    }
     Arc::clone(&tree.kind).execute_update(tree, plain_context, planned)?;
     Ok(plan.count_changed_files())
 }
