@@ -266,3 +266,66 @@ impl<'a> IndexDiff<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::files::Files;
+    use crate::index::Replacement;
+    use crate::record::Record;
+
+    /// A sandbox writes its own index, and can give it a null checksum.
+    #[test]
+    fn no_index_or_cyclic_tree_causes_a_panic() {
+        let directory = tempfile::tempdir().unwrap();
+        let (files, record) = (Files::open(directory.path()).unwrap(), Record::default());
+        files.create_directory("objects").unwrap();
+        let graph = CommitGraph::open(&files, &record).unwrap();
+        let [root_id, child_id, blob_id] = [1, 2, 3].map(|byte| ObjectId::from([byte; 20]));
+        let child = [&b"100644 x\0"[..], blob_id.as_slice()].concat();
+        let root = [&b"40000 a\0"[..], child_id.as_slice(), &child].concat();
+        let read_tree = |id| Ok(Rc::new(if id == root_id { &root } else { &child }.clone()));
+        let replacements = [&b"a/x"[..], b"a/y", b"x"].map(|path| Replacement {
+            path,
+            file: Some(GitFile {
+                mode: Mode::FILE,
+                id: blob_id,
+            }),
+            flags: Flags::empty(),
+            stat: Default::default(),
+        });
+        let index = Index::with_capacity(0)
+            .unwrap()
+            .splice(&replacements)
+            .unwrap();
+        let diff = IndexDiff::compute(&index, root_id, read_tree).unwrap();
+        assert_eq!(diff.differences.len(), 1);
+        let cyclic_result = IndexDiff::compute(&index, root_id, |_| Ok(Rc::new(root.clone())));
+        assert!(cyclic_result.is_err());
+
+        let path = files.join("index");
+        let file = std::fs::File::create(&path).unwrap();
+        index
+            .write_to(&file, || Ok(vec![(TREE_EXTENSION, diff.tree_extension)]))
+            .unwrap();
+        let original = std::fs::read(&path).unwrap();
+        let (mut random, mut loaded_count) = (rand::rngs::StdRng::seed_from_u64(0), 0);
+        for _ in 0..20_000 {
+            let mut content = original.clone();
+            for _ in 0..random.random_range(1..4) {
+                let values = [0, 1, b'/', b'9', 0x40, 0xff, random.random()];
+                content[random.random_range(8..original.len())] = values[random.random_range(0..7)];
+            }
+            std::os::unix::fs::FileExt::write_all_at(&file, &content, 0).unwrap();
+            if let Ok(Some(index)) = Index::load(&path, &graph, false) {
+                loaded_count += 1;
+                let diff = IndexDiff::compute(&index, root_id, read_tree).unwrap();
+                assert!(diff.iterate_staged_changes().count() <= 5);
+                index.splice(&replacements[1..]).unwrap();
+            }
+        }
+        assert!((5000..19_000).contains(&loaded_count), "{loaded_count}");
+    }
+}

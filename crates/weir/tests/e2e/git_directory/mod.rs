@@ -24,6 +24,7 @@ mod omitted_history;
 mod other_repositories;
 mod reads;
 mod settings;
+mod splicing;
 mod submodules;
 mod twin;
 mod writes;
