@@ -200,7 +200,8 @@ fn a_scoped_leaf_imports_a_new_commit_beside_a_tag_outside_its_scope() {
     let arguments = ["git", "import", directory.to_str().unwrap(), "--push"];
     cluster.clone_agent("author", &[]).run_json(&arguments);
 
-    let agent = cluster.clone_agent("agent", &["--depth", "1", "--branch", "main"]);
+    // A `.git` would fetch the tag's commit.
+    let agent = cluster.clone_agent("agent", &["--depth", "1", "--branch", "main", "--no-git"]);
     let stream = format_commit(301, "from refs/heads/main^0\n");
     run_git(&directory, &["fast-import", "--quiet"], stream.as_bytes());
     let report = agent.run_json(&arguments);

@@ -52,7 +52,8 @@ fn a_leaf_that_was_widened_in_steps_lists_what_a_full_leaf_does() {
 fn the_history_of_a_path_comes_from_a_hub_or_has_only_commits_that_changed_it() {
     let cluster = Cluster::start(2);
     let full = create_history(&cluster);
-    let scoped = cluster.clone_agent("scoped", &["--depth", "7", "--branch", "main"]);
+    // A `.git` would fetch the commits that were made directly on `main`.
+    let scoped = cluster.clone_agent("scoped", &["--depth", "7", "--branch", "main", "--no-git"]);
     assert_eq!(
         list_messages(&scoped, &["--", "config"]),
         ["Add the configuration"]

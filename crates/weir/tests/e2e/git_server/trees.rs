@@ -27,8 +27,8 @@ fn commit_of_a_refused_push_is_not_main_in_a_tree() {
     bob.run_git("fsck --strict");
 }
 
-/// Returns a scoped leaf at the commit of a refused push. It lacks the history of the tip, and git has not run in it.
-fn check_out_refused_push_on_scoped_leaf() -> (Cluster, Agent) {
+/// Returns a scoped leaf at the commit of a refused push. It lacks the history of the tip.
+fn check_out_refused_push_on_scoped_leaf(options: &[&str]) -> (Cluster, Agent) {
     let (cluster, alice, _server, person) = start_repository(2);
     for name in ["one", "two", "three"] {
         land_task(&alice, name, &["file"]);
@@ -40,14 +40,17 @@ fn check_out_refused_push_on_scoped_leaf() -> (Cluster, Agent) {
         Some(0)
     );
     person.run_git(&["push", "origin", "HEAD:refs/heads/proposal"]);
-    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1"]);
+    let bob = cluster.clone_agent(
+        "bob",
+        &[&["--branch", "main", "--depth", "1"], options].concat(),
+    );
     bob.run_json(&["checkout", "proposal"]);
     (cluster, bob)
 }
 
 #[test]
 fn commit_of_a_refused_push_is_not_main_on_a_scoped_leaf() {
-    let (_cluster, bob) = check_out_refused_push_on_scoped_leaf();
+    let (_cluster, bob) = check_out_refused_push_on_scoped_leaf(&[]);
     for name in ["main", "origin/main"] {
         assert_eq!(
             bob.run_git(&format!("diff --name-only {name}...HEAD")),
@@ -59,10 +62,11 @@ fn commit_of_a_refused_push_is_not_main_on_a_scoped_leaf() {
 
 #[test]
 fn commit_of_a_refused_push_is_not_main_on_a_scoped_leaf_without_a_hub() {
-    let (cluster, bob) = check_out_refused_push_on_scoped_leaf();
+    let (cluster, bob) = check_out_refused_push_on_scoped_leaf(&["--no-git"]);
     for name in ["hub-1", "hub-2"] {
         cluster.kill_hub(name);
     }
+    bob.run_json(&["git", "init"]);
     assert_eq!(
         bob.run_git("branch --all --format=%(refname)"),
         "refs/heads/proposal"
