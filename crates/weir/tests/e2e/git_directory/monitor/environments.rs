@@ -36,7 +36,7 @@ fn edits_are_listed_after_the_event_queue_overflows() {
             return;
         }
         let fixture = Fixture::create(variant);
-        fixture.agent.write_file("c/old", "");
+        fixture.agent.write_file("untouched/old", "");
         fixture.wait_until_monitored();
         let read_limit = |name: &str| {
             let text = fs::read_to_string(format!("/proc/sys/fs/{name}/max_queued_events"));
@@ -52,7 +52,7 @@ fn edits_are_listed_after_the_event_queue_overflows() {
             fs::write(&path, "").unwrap();
             fs::remove_file(&path).unwrap();
         }
-        fs::remove_file(fixture.agent.directory.join("c/old")).unwrap();
+        fs::remove_file(fixture.agent.directory.join("untouched/old")).unwrap();
         edit_files(&fixture.agent.directory);
         send_signal(pid, Signal::CONT);
         fixture.run_git("status -uno");
@@ -120,12 +120,13 @@ fn edits_are_listed_in_a_sandbox_that_has_only_the_tree_and_mounts_of_its_own() 
         edit_files(&fixture.agent.directory);
         assert_eq!(run_status(":"), EDITED_STATUS);
 
-        // The daemon sees none of these edits, and git outside must see none of the mount's files.
+        // The daemon sees none of these edits, and git without the mount must see none of the mount's files.
         let script = format!(
             "mount -t tmpfs none c; echo 1 > c/w; {status} > /dev/null; echo 22 > c/w; echo 1 > c/inside"
         );
         let expected = " M a/b/y\n D a/x\n M c/w\n?? c/inside\n";
         assert_eq!(run_status(&script), expected);
+        assert_eq!(run_status(":"), EDITED_STATUS);
         assert_eq!(fixture.get_status(), EDITED_STATUS);
     });
 }

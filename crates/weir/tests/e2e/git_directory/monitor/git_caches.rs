@@ -135,18 +135,16 @@ fn status_that_spans_a_checkout_does_not_put_the_old_index_back() {
 fn rules_of_a_cached_directory_apply_below_it() {
     run_variants(|variant| {
         let fixture = Fixture::create(variant);
+        // With this, git invalidates only the listing of a changed entry's own directory.
         fixture.run_git("config status.showUntrackedFiles all");
-        fixture.author.write_file("a/.gitignore", "*.tmp\n");
-        for content in ["2\n", "3\n"] {
-            let id = fixture.publish_file("top", content);
-            fixture.agent.run_json(&["checkout", &id]);
-            fixture.agent.write_file("a/b/ignored.o", "");
-            fixture.agent.write_file("a/b/ignored.tmp", "");
-            assert_eq!(fixture.get_status(), "");
-            for name in ["a/b/ignored.o", "a/b/ignored.tmp"] {
-                fs::remove_file(fixture.agent.directory.join(name)).unwrap();
-            }
-        }
+        fixture.get_status();
+        fixture.publish_file("a/b/tracked.tmp", "");
+        let id = fixture.publish_file("a/.gitignore", "*.tmp\n");
+        fixture.agent.run_json(&["checkout", &id]);
+        fixture.run_git("rm --cached a/b/tracked.tmp");
+        assert_eq!(fixture.get_status(), "D  a/b/tracked.tmp\n");
+        fixture.agent.write_file("a/b/ignored.o", "");
+        assert_eq!(fixture.get_status(), "D  a/b/tracked.tmp\n");
     });
 }
 
