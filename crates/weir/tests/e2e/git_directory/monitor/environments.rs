@@ -127,6 +127,12 @@ fn edits_are_listed_in_a_sandbox_that_has_only_the_tree_and_mounts_of_its_own() 
         let expected = " M a/b/y\n D a/x\n M c/w\n?? c/inside\n";
         assert_eq!(run_status(&script), expected);
         assert_eq!(run_status(":"), EDITED_STATUS);
+        let expected = " M a/b/y\n D a/x\n D c/w\n?? c/inside\n";
+        assert_eq!(
+            run_status("mount -t tmpfs none c; touch c/inside"),
+            expected
+        );
+        assert_eq!(run_status(":"), EDITED_STATUS);
         assert_eq!(fixture.get_status(), EDITED_STATUS);
     });
 }

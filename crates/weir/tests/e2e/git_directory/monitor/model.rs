@@ -14,7 +14,8 @@ const DIRECTORIES: [&str; 8] = ["a", "a/b", "a.c", "c", "d", "d/e", "d/e/f", "c/
 const FILE_NAMES: [&str; 7] = ["x", "y", "w", "new", "k.o", "top", "b"];
 const IGNORE_RULES: [&str; 6] = ["*.o\n", "new\n", "d/\n", "e/\n*.o\n!k.o\n", "a/\n", ""];
 /// `PATH` stands for a random path. Any command may fail.
-const GIT_COMMANDS: [&str; 14] = [
+const GIT_COMMANDS: [&str; 15] = [
+    "add --force PATH",
     "status -uno",
     "status -uall",
     "add PATH",
@@ -59,17 +60,29 @@ fn run_sequence(variant: &Variant, seed: u64) {
     let ids = [("d/e/x", "1\n"), ("a/x", "2\n"), ("a/.gitignore", "new\n")]
         .map(|(path, content)| fixture.publish_file(path, content));
     let mut log = Vec::new();
+    let (mut path, mut monitored_count) = (String::new(), 0);
     for step in 0..STEP_COUNT {
+        // A cache goes stale when several steps concern one path.
+        if path.is_empty() || random.random_bool(0.25) {
+            path = choose_file(&mut random);
+        }
         log.push(match random.random_range(0..100) {
-            0..42 => edit_randomly(&fixture, &mut random, step),
+            0..38 => edit_randomly(&fixture, &mut random, &path, step),
+            38..42 => {
+                fixture.agent.kill_daemon();
+                let edit = edit_randomly(&fixture, &mut random, &path, step);
+                fixture.start_daemon();
+                fixture.try_git("status -uno");
+                format!("kill the daemon; {edit}; start it; git status -uno")
+            }
             42..60 => {
                 let command_line = GIT_COMMANDS.choose(&mut random).unwrap();
-                let command_line = command_line.replace("PATH", &choose_file(&mut random));
+                let command_line = command_line.replace("PATH", &path);
                 fixture.try_git(&command_line);
                 format!("git {command_line}")
             }
             60..72 => {
-                let (id, path) = (ids.choose(&mut random).unwrap(), choose_file(&mut random));
+                let id = ids.choose(&mut random).unwrap();
                 let commands: [&[&str]; 6] = [
                     &["status"],
                     &["checkout", id],
@@ -97,14 +110,16 @@ fn run_sequence(variant: &Variant, seed: u64) {
                 let expected = fixture.run_uncached_git(&command_line);
                 let actual = fixture.run_git(&command_line);
                 assert_eq!(actual, expected, "seed {seed}:\n{}", log.join("\n"));
+                monitored_count += usize::from(fixture.is_trusted("untouched/file"));
                 format!("git {command_line}")
             }
         });
     }
+    assert!(monitored_count > 0, "git has never trusted the hook");
 }
 
 /// Returns a description of the edit, which fails if a file is in the way of its path.
-fn edit_randomly(fixture: &Fixture, random: &mut ChaCha8Rng, step: usize) -> String {
+fn edit_randomly(fixture: &Fixture, random: &mut ChaCha8Rng, path: &str, step: usize) -> String {
     let root = &fixture.agent.directory;
     let write_file = |path: &str, content: &str| {
         let full_path = root.join(path);
@@ -112,12 +127,11 @@ fn edit_randomly(fixture: &Fixture, random: &mut ChaCha8Rng, step: usize) -> Str
             .and_then(|()| fs::write(&full_path, content));
         format!("write {content:?} to {path}: {result:?}")
     };
-    let path = choose_file(random);
     let [directory, other_directory] = [(); 2].map(|()| DIRECTORIES.choose(random).unwrap());
     match random.random_range(0..20) {
         // git itself can miss an edit that keeps the size, so each has another.
-        0..8 => write_file(&path, &"x".repeat(step + 3)),
-        8..11 => format!("delete {path}: {:?}", fs::remove_file(root.join(&path))),
+        0..8 => write_file(path, &"x".repeat(step + 3)),
+        8..11 => format!("delete {path}: {:?}", fs::remove_file(root.join(path))),
         11..14 => {
             let name = [".gitignore", ".weirignore"].choose(random).unwrap();
             let rules = IGNORE_RULES.choose(random).unwrap();
@@ -137,12 +151,9 @@ fn edit_randomly(fixture: &Fixture, random: &mut ChaCha8Rng, step: usize) -> Str
             format!("rename {directory} to {other_directory}: {result:?}")
         }
         18 => {
-            let result = fs::set_permissions(root.join(&path), PermissionsExt::from_mode(0o755));
+            let result = fs::set_permissions(root.join(path), PermissionsExt::from_mode(0o755));
             format!("make {path} executable: {result:?}")
         }
-        _ => format!(
-            "link {path}: {:?}",
-            symlink("absent/file", root.join(&path))
-        ),
+        _ => format!("link {path}: {:?}", symlink("absent/file", root.join(path))),
     }
 }
