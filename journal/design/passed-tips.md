@@ -52,6 +52,7 @@ These came from using the programs, after the first tests had passed. Each now h
 | `land --wait` landed a commit after `close --push` had reported its landing as cancelled | Every repeat was an explicit request, which overrides a close | Repeats are delayed requests, which the leader refuses for a closed source. A check on the leaf would race with the close, and a scoped leaf follows no closed head. The first delayed request is sent at once: if that is refused, the close preceded the wait, and the repeats stay explicit |
 | git's `main@passed` was an unchecked commit | An HTTP landing can protect a branch of that name, and the git server listed tips before passed tips | The suffix precedes a protected branch too, and `branch protect` refuses it |
 | A `POST /v1/pauses` that had waited at a stopped hub ended a later pause | The hub renewed the fence for a client that had gone to another hub | The guard of check results |
+| On a paused branch without a tip, a refused commit became the first tip | Only a policy kept the leader from choosing among the heads | A pause does too |
 | Without a daemon, a scoped leaf ended every `checkout main@passed` with exit status 4 | Nothing brought the record between commands | A leaf that has no passed tip confirms the tips first. One that has one asks nothing, as for `main` |
 | `revert "" B` undid only B, and succeeded | An empty first revision meant an absent field | The command line sends a list |
 

@@ -144,6 +144,11 @@ impl Sequencer {
         }));
     }
 
+    /// Whether a head may become the first tip without a landing of its own.
+    fn admits_any_head(&self) -> bool {
+        self.policy.is_empty() && self.controls.paused_by.is_none()
+    }
+
     fn set_controls(&mut self, controls: Controls) {
         self.are_controls_changed |= controls != self.controls;
         self.controls = controls;
@@ -194,7 +199,7 @@ impl Sequencer {
             {
                 self.refuse_tag_name(run)?;
                 let mut state = self.state;
-                if !matches!(state, BranchState::Tip(_)) && self.policy.is_empty() {
+                if !matches!(state, BranchState::Tip(_)) && self.admits_any_head() {
                     let mut heads = list_open_heads(&self.context, &self.branch)?;
                     if heads.is_empty() {
                         heads.extend(resolve_branch(&self.context, &self.branch)?);
@@ -267,7 +272,7 @@ impl Sequencer {
         }
         let mut heads = list_open_heads(&self.context, &self.branch)?;
         if self.state == BranchState::AwaitingFirstTip
-            && self.policy.is_empty()
+            && self.admits_any_head()
             && let Some(newest) = select_valid_commit(&self.context, &heads)?
         {
             self.propose(BranchState::Tip(newest), run);
@@ -399,8 +404,8 @@ impl Sequencer {
             &run.ledgers,
         )?;
         let own_head = (source.branch == self.branch).then_some(source.id);
-        let mut head = if !self.policy.is_empty() {
-            // The branch was empty when it got its policy, which no other head has passed.
+        let mut head = if !self.admits_any_head() {
+            // The branch had no tip when it got its policy or its pause, which no other head has passed.
             own_head
         } else if source.branch == self.branch {
             Some(resolve_branch_before(&self.context, &source)?)

@@ -397,6 +397,29 @@ fn a_waiting_landing_ends_when_its_source_is_closed() {
 }
 
 #[test]
+fn a_commit_that_a_pause_has_refused_does_not_become_the_first_tip() {
+    let (cluster, agent, runner) = start_with_runner(2, &[]);
+    let protect = |options: &[&str]| {
+        let arguments = ["branch", "protect", "release", "--tip-check", "unit"];
+        cluster
+            .run_admin_command(&[&arguments, options].concat())
+            .expect_json()
+    };
+    protect(&[]);
+    runner.run_json(&["branch", "pause", "release"]);
+    agent.run_json(&["pull"]);
+    agent.write_file("refused", "text");
+    let commit = agent.run_json(&["commit", "-m", "Work", "--branch", "release", "--push"]);
+    assert_eq!(commit["landed"], false);
+    assert_eq!(protect(&["--tip-check", "lint"])["tip"], json!(null));
+    push_task(&runner, "fix", "fix");
+    runner.run_json(&["land", "--into", "release"]);
+    runner
+        .try_json(&["cat", "release", "refused"])
+        .expect_error(1, "not_found");
+}
+
+#[test]
 fn a_token_ends_its_own_pause_after_the_tip_checks_have_changed() {
     let (cluster, _agent, runner) = start_with_runner(2, &["--tip-check", "unit"]);
     runner.run_json(&["branch", "pause", "main"]);
