@@ -161,18 +161,24 @@ fn pruning_keeps_an_old_commit_that_git_names_after_the_marking() {
     };
     land_task(&alice, "first", &["library.txt"]);
     let old_id = alice.run_git("rev-parse HEAD");
-    for round in 0.. {
+    let manifest_id = alice.run_json(&["status"])["id"].clone();
+    let has_old_commit = || {
+        let record = read_record();
+        let mut commits = record["commits"].as_array().unwrap().iter();
+        commits.any(|commit| commit["manifest_id"] == manifest_id)
+    };
+    assert!(has_old_commit());
+    // No move may follow the one that drops the commit.
+    let is_dropped = (0..40).any(|round| {
         alice.write_file("library.txt", format!("{round}"));
-        alice.run_json(&["checkout", "--new-branch", &format!("task-{round}")]);
-        alice.run_json(&["commit", "-m", "Task"]);
-        if !read_record()["commits"].to_string().contains(&old_id) {
-            break;
+        let branch = format!("task-{round}");
+        alice.run_json(&["commit", "-m", "Task", "--branch", &branch]);
+        !has_old_commit() || {
+            alice.run_json(&["land"]);
+            !has_old_commit()
         }
-        alice.run_json(&["land"]);
-        if !read_record()["commits"].to_string().contains(&old_id) {
-            break;
-        }
-    }
+    });
+    assert!(is_dropped);
     wait_until("the objects are marked", || {
         read_record()["has_unused_objects"] == false
     });
