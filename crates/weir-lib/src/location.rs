@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use weir_gitdir::settings::is_linked_git_worktree;
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, unshare_files};
-use weir_worktree::find_linked_leaf;
+use weir_worktree::{find_linked_leaf, is_in_removed_tree};
 
 use crate::error::PathContext;
 use crate::leaf::restore_deleted_leaf;
@@ -44,6 +44,12 @@ impl Location {
     /// Finds the innermost working tree that contains the canonical path `directory`. It restores a leaf that
     /// `git clean` has deleted with unpushed commits.
     pub fn find(directory: &Path) -> ApiResult<Self> {
+        // The search would otherwise end at the leaf's first tree.
+        if is_in_removed_tree(directory) {
+            let message = format!("{} is in a removed working tree", directory.display());
+            return Err(ApiError::new(ErrorCode::NotARepository, message)
+                .with_hint("change to another directory, or pass one to `-C`"));
+        }
         for root in directory.ancestors() {
             restore_deleted_leaf(root)?;
             if let Some(location) = Location::read(root)? {

@@ -99,6 +99,14 @@ pub fn is_partly_removed(root: &Path) -> Result<bool> {
     Ok(root.try_exists().at_path("stat", root)? && list_content(root)?.is_empty())
 }
 
+/// Returns whether the canonical path `directory` is in a tree that [`remove_tree`] has moved into a leaf.
+///
+/// A process whose current directory was in the tree has such a path until the deletion ends.
+pub fn is_in_removed_tree(directory: &Path) -> bool {
+    let suffix = Path::new(METADATA_DIRECTORY).join(REMOVED_DIRECTORY);
+    directory.ancestors().any(|path| path.ends_with(&suffix))
+}
+
 /// Deletes, on a thread of its own, the trees that [`remove_tree`] has moved into `leaf_directory`.
 pub fn resume_deletions(leaf_directory: &Path) {
     /// One thread deletes at a time.

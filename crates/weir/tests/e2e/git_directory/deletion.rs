@@ -290,6 +290,30 @@ fn tree_with_an_unlanded_commit_is_not_removed() {
 }
 
 #[test]
+fn command_in_a_partly_deleted_tree_does_not_use_the_first_tree() {
+    let (_cluster, alice) = start_project();
+    alice.run_json(&["worktree", "add", "../second"]);
+    alice.run_json(&["worktree", "remove", "../second"]);
+    let removed_directory = alice.directory.join(".weir/removed-trees");
+    wait_until("the removed tree is deleted", || {
+        fs::read_dir(&removed_directory).unwrap().next().is_none()
+    });
+    alice.write_file("work.txt", "committed");
+    alice.run_json(&["commit", "-m", "Work"]);
+    alice.write_file("work.txt", "edited");
+
+    // The background deletion leaves this state once it has deleted the tree's `.weir`.
+    let current_directory = removed_directory.join("1/src");
+    fs::create_dir_all(&current_directory).unwrap();
+    let outcome = alice
+        .build_command(&["--json", "checkout", "HEAD", "--force"])
+        .current_dir(&current_directory)
+        .run();
+    assert_eq!(alice.read_file("work.txt"), "edited");
+    outcome.expect_error(1, "not_a_repository");
+}
+
+#[test]
 fn unpushed_commit_survives_a_clean_in_another_repository_without_a_state_directory() {
     let (cluster, _alice) = start_project();
     let bob = cluster.clone_agent("bob", &["--no-git", "--no-daemon"]);
