@@ -149,10 +149,10 @@ impl MountServer {
         let _ = read_namespace()
             .and_then(|name| fs::write(get_descriptor_path(&directory).join(NAMESPACE_FILE), name));
         let leaf_path = find_linked_leaf(root)?.unwrap_or_else(|| root.join(METADATA_DIRECTORY));
-        let leaf_directory = File::open(&leaf_path).at_path("open", &leaf_path)?;
+        let store = StoreClient::open(&leaf_path, start_daemon).at_path("open", &leaf_path)?;
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared = Arc::new(Shared {
-            volume: Volume::new(state, files, StoreClient::new(leaf_directory, start_daemon)),
+            volume: Volume::new(state, files, store),
             locks: FileLocks::default(),
             mappable_files,
             notifier: OnceLock::new(),

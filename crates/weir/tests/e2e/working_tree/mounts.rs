@@ -107,6 +107,27 @@ fn a_mount_and_its_open_files_outlive_a_killed_a_stopped_and_an_upgraded_daemon(
 }
 
 #[test]
+fn a_read_in_a_linked_tree_starts_a_daemon_after_the_first_tree_was_mounted_again() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    author.write_file("file", "content");
+    author.commit_and_push("Start");
+    let leaf = cluster.clone_agent("leaf", &["--mount", "--no-git"]);
+    leaf.run_json(&["worktree", "add", "--mount", "--no-git", "../linked"]);
+    leaf.run_json(&["worktree", "unmount"]);
+    leaf.run_json(&["worktree", "mount"]);
+    leaf.run_json(&["daemon", "stop"]);
+    let linked = Agent::new(cluster.get_root().join("linked"), "linked");
+    assert_eq!(linked.read_file("file"), "content");
+    wait_until("the read has started a daemon", || {
+        leaf.get_daemon_pid().is_some()
+    });
+}
+
+#[test]
 fn a_killed_server_is_replaced_by_the_daemon_or_the_next_command_and_loses_no_edit() {
     if !can_mount_trees() {
         return;
