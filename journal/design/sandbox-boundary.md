@@ -42,3 +42,9 @@ and its `info` is not moved into the guard repository.
 ## What remains
 
 A sandbox can still make gitoxide block on a FIFO, or map a file and truncate it. That costs its own commands or a restart of the daemon, and no data. A process for each tree's `.git` would end it.
+
+## Reads that never end
+
+A FIFO in `.git` blocks the thread that opens it, and no mount option forbids one. `O_NONBLOCK` at weir's own calls would not cover gix's, so the rule is instead that nothing of the leaf waits
+for such a thread: removal and `daemon stop` do not, and closing a tree reads nothing of its `.git`. A `reclone`, and the reopening of a failed store, still do.
+Only a process for each tree's `.git` would end that, and also the crash that a truncated pack causes in gix's mapping.

@@ -51,3 +51,18 @@ A refused token's identity therefore stays, and tries again once a minute.
 
 `reclone` moves the leaf's own commits through the hubs, so at first one revoked token prevented it for good. It now copies the other outboxes. It does so last, offline, and after the
 new store's directory has lost the name under which a later attempt would resume it: a leaf that is online could serve those commits to a hub, and between two attempts a number may pass to another token.
+
+## 1,000 trees on one leaf
+
+One run on a busy machine (32 cores, load 75 to 150, `fast` profile): 60,000 files, `--no-git`, three local hubs, four commands at a time. No command failed.
+
+| | 50 trees | 1,000 trees |
+|---|---|---|
+| `worktree add`, p50 | 112 ms | 526 ms, and 1,160 ms for the last 100 |
+| First `commit --push`, p50 | 26 ms | 109 ms |
+| The daemon's anonymous memory, threads and descriptors | 94 MB, 159, 587 | 940 MB, 3,010, 11,066 |
+| The servers' PSS | 97 MB | 1,543 MB |
+| The idle daemon's share of a core | 1% | 14% |
+| `daemon stop`, while it closed one tree at a time | 0.1 s | 8.2 s |
+
+The growth of `worktree add` has not been profiled. The first suspect is `build_detached_command`, whose `pre_exec` makes the daemon fork all its mappings for each server.

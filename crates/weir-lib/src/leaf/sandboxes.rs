@@ -23,6 +23,7 @@ use weir_os::confinement::{confine_thread, set_file_owner};
 use weir_os::files::{
     allow_absence, create_directory, remove_untrusted_directory, replace_file, sync_directory,
 };
+use weir_os::threads::map_on_threads;
 use weir_sync::{Request, Response};
 use weir_worktree::mount::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_served, is_tree_attached,
@@ -36,6 +37,8 @@ use crate::{ApiError, ApiResult, DEFAULT_TIMEOUT, ErrorCode, LocalPath, PathCont
 
 const SANDBOX_DIRECTORY: &str = "sandboxes";
 const RECORD_EXTENSION: &str = "json";
+/// Closing a tree mostly waits, for its threads and the disk.
+const CLOSING_THREAD_COUNT: usize = 16;
 
 /// What the host has decided about a tree. It is outside the directory that the tree's threads may write.
 #[derive(Clone, Serialize, Deserialize)]
@@ -408,11 +411,9 @@ impl SandboxedTrees {
 
     /// Closes the trees that are open. Their mounts stay.
     pub(super) fn close_all(&self) {
-        for tree in self
-            .list()
-            .iter()
-            .filter(|tree| !tree.leaf.trees.is_empty())
-        {
+        let mut trees = self.list();
+        trees.retain(|tree| !tree.leaf.trees.is_empty());
+        let Ok(_) = map_on_threads(&trees, CLOSING_THREAD_COUNT, |tree| {
             let result = tree.run_confined(|leaf| {
                 leaf.close_trees();
                 Ok(())
@@ -420,6 +421,7 @@ impl SandboxedTrees {
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot close a tree");
             }
-        }
+            Ok::<_, std::convert::Infallible>(())
+        });
     }
 }
