@@ -40,6 +40,9 @@ weir's own UNTR has only directories without any untracked name. Those are right
 
 - **"If the daemon is dead, the hook should fail."** git then checks its untracked cache by the directories' times, in whole seconds. A file created in the second of a `git status` is missed once a later `git add` has rewritten the index.
   That is git's own fault, but weir turned the cache on. So the hook names everything instead, which costs about 75 ms more. For the same reason a linked worktree, where the hook is absent, gets none of the settings.
+- **"A user who turns the hook off accepts that fault."** Agent harnesses pass `-c core.fsmonitor=false` to every command, and the hook cannot read a split index or one of version 4.
+  An independent tester (a model) showed a new file that was then omitted for good. No setting can make the cache depend on the hook. So a mounted tree reports the microseconds of a directory's ctime as its size, which git does compare,
+  and **a plain tree gets no untracked cache.** That costs its `git status` the listing of 5,000 directories, about 100 ms. The commit "Write the FSMN and UNTR extensions of git's index" has the faster, wrong design.
 - **"The hook works wherever git does."** git 2.56 takes FUSE for a network file system, and refuses any monitor with a warning. `fsmonitor.allowRemote` ends that.
 - **"A mount in the caller's view must fail the hook."** Sandboxes mask files all the time. The mount points count as unobserved instead, and a hash of them is in the token, so that git outside does not trust what git inside has cached.
 

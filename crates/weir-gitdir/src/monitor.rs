@@ -26,6 +26,9 @@ pub struct MonitorSnapshot {
     pub token: String,
     /// Outside these paths the tree has the checked-out files, their directories, and no other name.
     pub unobserved_paths: Vec<Vec<u8>>,
+    /// Whether each change of a directory changes the stat data that git compares. Only then does git get an untracked
+    /// cache: without the hook, it would miss a file that was created in the second of a `git status`.
+    pub has_exact_directory_stats: bool,
 }
 
 /// A directory that has an entry below it.
@@ -44,7 +47,7 @@ pub(crate) fn add_monitor_extensions(
     scan: &Scan,
     [old_index, index]: [&Index; 2],
 ) -> io::Result<SystemTime> {
-    let usage = configure_monitor(files, target.tree_root, scan.snapshot.is_some())?;
+    let usage = configure_monitor(files, target.tree_root, scan.snapshot.as_ref())?;
     let Some(snapshot) = scan
         .snapshot
         .as_ref()
@@ -62,20 +65,23 @@ pub(crate) fn add_monitor_extensions(
             entry
         }));
 
-    // No listing that weir caches has an untracked name, so each is right for any rules, flags and location. git's own
-    // header has those that git last used, as in a sandbox that sees the tree at another path.
-    let mut untracked_cache = match old_index
-        .get_extension(b"UNTR")
-        .and_then(weir_fsmonitor::split_untracked_header)
-    {
-        Some((header, _)) => header.to_vec(),
-        None => encode_untracked_header(files, target)?,
-    };
-    // The index may lack a checked-out file that the pending merge has changed.
-    let unknown_paths = (snapshot.unobserved_paths.iter().map(|path| &**path))
-        .chain(target.merged_files.iter().map(|&(path, _)| path))
-        .chain(target.conflicted_paths.iter().copied());
-    append_directories(&mut untracked_cache, &directories, unknown_paths);
+    if snapshot.has_exact_directory_stats {
+        // No listing that weir caches has an untracked name, so each is right for any rules, flags and location. git's own
+        // header has those that git last used, as in a sandbox that sees the tree at another path.
+        let mut untracked_cache = match old_index
+            .get_extension(b"UNTR")
+            .and_then(weir_fsmonitor::split_untracked_header)
+        {
+            Some((header, _)) => header.to_vec(),
+            None => encode_untracked_header(files, target)?,
+        };
+        // The index may lack a checked-out file that the pending merge has changed.
+        let unknown_paths = (snapshot.unobserved_paths.iter().map(|path| &**path))
+            .chain(target.merged_files.iter().map(|&(path, _)| path))
+            .chain(target.conflicted_paths.iter().copied());
+        append_directories(&mut untracked_cache, &directories, unknown_paths);
+        extensions.push((*b"UNTR", untracked_cache));
+    }
 
     let bitmap = encode_bitmap(&dirty_indexes);
     let monitor_state = [
@@ -85,10 +91,7 @@ pub(crate) fn add_monitor_extensions(
         &(bitmap.len() as u32).to_be_bytes(),
         &bitmap,
     ];
-    extensions.extend([
-        (*b"UNTR", untracked_cache),
-        (*b"FSMN", monitor_state.concat()),
-    ]);
+    extensions.push((*b"FSMN", monitor_state.concat()));
 
     // git rewrites an index that has an mtime of the same second as an entry, since an edit in that second could leave
     // the stat data as it is. No edit can if every ctime is of an earlier second, as after a mounted tree's checkout.

@@ -9,6 +9,7 @@ use bstr::ByteSlice;
 use weir_fsmonitor::{PROGRAM, PROGRAM_VERSION};
 
 use super::config_files::{Entry, list_entries};
+use crate::MonitorSnapshot;
 use crate::files::Files;
 
 /// The settings are in a file of their own, which exists only while the hook is in use.
@@ -38,14 +39,14 @@ pub(crate) enum MonitorUsage {
     WithChangeTimes,
 }
 
-/// Makes git use the hook if `has_server`, as far as no setting of the user conflicts with that.
+/// Makes git use the hook if there is a `snapshot`, as far as no setting of the user conflicts with that.
 pub(crate) fn configure_monitor(
     files: &Files,
     tree_root: &Path,
-    has_server: bool,
+    snapshot: Option<&MonitorSnapshot>,
 ) -> io::Result<MonitorUsage> {
     let mut usage = MonitorUsage::Off;
-    if has_server
+    if snapshot.is_some()
         && add_includes(files)?
         && let Ok(entries) = list_entries(tree_root)
     {
@@ -58,8 +59,11 @@ pub(crate) fn configure_monitor(
         // git takes FUSE for a network file system.
         settings = format!(
             "[fsmonitor]\n\tallowRemote = true\n\
-             [core]\n\tfsmonitor = {HOOK_COMMAND}\n\tfsmonitorHookVersion = 2\n\tuntrackedCache = true\n"
+             [core]\n\tfsmonitor = {HOOK_COMMAND}\n\tfsmonitorHookVersion = 2\n"
         );
+        if snapshot.is_some_and(|snapshot| snapshot.has_exact_directory_stats) {
+            settings += "\tuntrackedCache = true\n";
+        }
     }
     if usage == MonitorUsage::WithChangeTimes {
         // git may run with a global configuration that this process does not have.

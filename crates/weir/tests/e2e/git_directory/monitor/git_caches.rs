@@ -52,6 +52,37 @@ fn new_file_in_the_second_of_a_status_is_listed_without_a_daemon() {
     });
 }
 
+/// The same, where no command has the hook's reply. Agent harnesses pass the first setting, and the hook cannot read the
+/// index with the others.
+#[test]
+fn new_file_in_the_second_of_a_status_is_listed_without_the_hook() {
+    run_variants(|variant| {
+        for (setup, options) in [
+            ("status", "-c core.fsmonitor=false "),
+            ("update-index --index-version 4", ""),
+            ("update-index --split-index", ""),
+        ] {
+            let fixture = Fixture::create(variant);
+            fixture.run_git(setup);
+            let run_git = |command_line| fixture.run_git(&format!("{options}{command_line}"));
+            sleep_until_next_second();
+            fixture.agent.write_file("c/first", "");
+            assert_eq!(run_git("status --porcelain"), "?? c/first\n");
+            // The number of entries stays.
+            let directory = fixture.agent.directory.join("c");
+            fs::rename(directory.join("first"), directory.join("other")).unwrap();
+            sleep_until_next_second();
+            fixture.agent.write_file("top", "22\n");
+            run_git("add top");
+            assert_eq!(
+                run_git("status --porcelain"),
+                "M  top\n?? c/other\n",
+                "{setup}"
+            );
+        }
+    });
+}
+
 /// The edit leaves the stat data as git compares it, and the next index is too new for git to distrust that.
 #[test]
 fn edit_of_the_same_size_in_the_second_of_a_checkout_is_listed_after_the_next_checkout() {
