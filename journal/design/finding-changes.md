@@ -133,6 +133,27 @@ The remaining tail fits a commit right after a task's start, which examines the 
 
 **An unprivileged daemon under the default limit still scans.** I found no exact way to learn of a new hard link without a watch on its inode.
 
+### Searches
+
+With a daemon, ripgrep took twice as long. I expected the cost to be the events, but with the daemon paused most of it was gone: the rescan and the new watches ran beside the next search.
+
+| Option | Verdict |
+|---|---|
+| Drop all file watches after a search, and add them again after 12 commands | A prototype's slowest of six searches took 660 ms instead of 906, but each later commit took 90 ms more |
+| **Refresh only once no watch has fired for 30 ms, and stop when new watches fire** | Chosen. A search's end is usually followed by new watches within two seconds, so later commits are as fast as before |
+| Read the queue fast enough that it never overflows | Not built: it spends CPU beside the search, and a search on many cores wins anyway |
+| **A second queue for the files** | Chosen, since an overflow of the directories' queue makes [git examine everything](fsmonitor.md). It halves the number of trees that a user can watch |
+
+On two cores of a busy machine, where a search alone took 390 to 590 ms, the slowest of six in a row fell from 927 to 694 ms with fanotify, and from 914 to 682 with inotify.
+What remains with fanotify is the kernel's: a profile put 24% of a first search into queueing events, and 10% into `fanotify_merge`, which searches a long queue. Closing the group as soon as a search starts would end that, and needs a thread that waits on the queue.
+
+### Mounts
+
+Any mount in the daemon's namespace used to rescan every plain tree. Now only a tree does that has, or had, a mount below its root. A directory that is moved into the tree can bring mounts along without an event, so the table is also read after a scan that adds a watch.
+A scan during which anything was mounted is repeated, since it may have seen a mount that has gone again.
+
+An update looks for masks only at those mount points, and does not look up the blobs of a visible manifest before it reads them. A patched build of 0.5.0 without the two checks took 51 to 76 ms for a mounted checkout of 4,800 files, instead of 80 to 160.
+
 ## Edits within a timestamp tick
 
 A file that is edited twice in one tick, at the same size, keeps its metadata. git's rule is to distrust entries as new as the index, and hash them again. weir

@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use super::{Fixture, run_variants};
-use crate::support::CommandExt;
+use super::{Fixture, Variant, run_variants};
+use crate::support::{CommandExt, can_mount_trees};
 
 fn sleep_until_next_second() {
     let fraction = SystemTime::UNIX_EPOCH.elapsed().unwrap().subsec_nanos();
@@ -212,4 +212,37 @@ fn edit_through_a_hard_link_outside_the_tree_is_listed() {
         fs::write(&link_path, "2\n").unwrap();
         assert_eq!(fixture.get_status(), " M c/w\n");
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: git omits a new file under a mount")]
+fn new_file_under_a_mount_in_a_mounted_tree_is_listed_without_the_hook() {
+    const KNOWN_ISSUE: &str = "known issue: git omits a new file under a mount";
+    // `should_panic` would fail a skipped test.
+    assert!(can_mount_trees(), "{KNOWN_ISSUE} (skipped)");
+    let fixture = Fixture::create(&Variant {
+        git_program: "git".into(),
+        is_mounted: true,
+    });
+    fs::create_dir(fixture.cluster.get_root().join("volume")).unwrap();
+    // On a loaded machine, the two changes of the directory may fall into different seconds.
+    for attempt in 0..20 {
+        let script = format!(
+            r#"mount --bind ../volume c
+            git() {{ command git -c core.fsmonitor=false "$@"; }}
+            touch c/first; git status > /dev/null; mv c/first c/new-{attempt}
+            sleep 1.1; echo {attempt} >> top; git add top; git status --porcelain"#
+        );
+        sleep_until_next_second();
+        let status = std::process::Command::new("unshare")
+            .args(["--mount", "sh", "-ec", &script])
+            .env("GIT_CONFIG_GLOBAL", "/dev/null")
+            .current_dir(&fixture.agent.directory)
+            .run()
+            .expect_success();
+        assert!(
+            status.contains(&format!("c/new-{attempt}\n")),
+            "{KNOWN_ISSUE}"
+        );
+    }
 }
