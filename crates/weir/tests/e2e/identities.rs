@@ -251,6 +251,27 @@ fn reclone_keeps_the_commits_of_a_refused_token_in_its_outbox() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the first tree's mount hides the mounts of a sandbox")]
+fn a_sandbox_is_removed_after_the_tree_that_holds_its_leaf_was_mounted_over_it() {
+    const MESSAGE: &str = "known issue: the first tree's mount hides the mounts of a sandbox";
+    // A skipped test must panic too.
+    let host = Host::start_with(&["--mount"]).expect(MESSAGE);
+    let sandbox = host.add_sandbox("agent");
+    for subcommand in ["unmount", "mount"] {
+        host.leaf.run_json(&["worktree", subcommand]);
+        wait_until("the sandbox's tree is mounted again", || {
+            sandbox.try_json("status").exit_status == Some(0)
+        });
+    }
+    let outcome = host.remove_sandbox(&sandbox, &[]);
+    host.leaf.run_json(&["worktree", "unmount"]);
+    wait_until("the daemon has finished the removal", || {
+        host.list_private_roots().is_empty()
+    });
+    assert_eq!(outcome.exit_status, Some(0), "{MESSAGE}");
+}
+
+#[test]
 fn a_sandbox_outlives_the_mount_of_the_tree_that_holds_its_leaf() {
     let Some(host) = Host::start_with(&["--mount"]) else {
         return;
