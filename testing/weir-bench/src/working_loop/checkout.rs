@@ -86,8 +86,7 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
         &builds[0],
         &benchmark.root,
         &benchmark.tree,
-        options.changed_file_count,
-        options.checkout_count,
+        &vec![options.changed_file_count; options.checkout_count],
         seed,
     )?;
     confine_to_cores(0..options.core_count)?;
@@ -107,16 +106,14 @@ pub(super) fn create_commits(
     weir: &Weir,
     root: &Path,
     tree: &SourceTree,
-    changed_file_count: usize,
-    commit_count: usize,
+    changed_file_counts: &[usize],
     seed: u64,
 ) -> Result<Vec<(String, Overlay)>> {
     let mut commits = Vec::new();
     let mut random = make_random(seed, u64::MAX - 3);
     let mut overlay = BTreeMap::new();
     tree.write_files(root)?;
-    for index in 0..=commit_count {
-        let count = if index == 0 { 0 } else { changed_file_count };
+    for &count in [0].iter().chain(changed_file_counts) {
         let change = generate_uniform_change(tree, &overlay, count, &mut random);
         change.apply(tree, root)?;
         overlay.extend(change.0);

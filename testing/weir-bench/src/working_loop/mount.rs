@@ -19,6 +19,15 @@ const KINDS: [(&str, &[&str]); 2] = [("plain", &[]), ("mounted", &["--mount"])];
 const TASK_FILE_COUNT: usize = 25;
 const WRITTEN_FILE_COUNT: usize = 10_000;
 const WRITTEN_FILE_BYTES: usize = 16 << 10;
+const IDLE_TREE_COUNT: usize = 3;
+/// Prints the kB of private memory of the daemon `$0` and the servers, and of disk in the trees' `.weir`.
+const USAGE_SCRIPT: &str = r#"
+    for pid in "$0" $(cat */.weir/mount/server.pid); do cat "/proc/$pid/status"; done | awk '/^RssAnon/ { sum += $2 } END { print sum }'
+    du -csk */.weir | awk 'END { print $1 }'"#;
+/// Counts a rare word in each file. ripgrep exits with 1 if no file has it.
+const SEARCH_SCRIPT: &str = "rg --count --include-zero --fixed-strings ZSTD_free . || [ $? = 1 ]";
+/// Compiles each C file on `$0` cores.
+const COMPILE_SCRIPT: &str = r#"mkdir build; cd build; find ../compiled -name '*.c' | sort | xargs -P "$0" -n 1 cc -c; cd ..; rm -r build"#;
 /// The background work of one tree ends before the other is timed.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -27,8 +36,17 @@ pub(super) struct Options {
     #[arg(long, default_value_t = 60_000)]
     file_count: usize,
     /// How many files each checkout changes: 90% modifications, 5% additions and 5% deletions, drawn uniformly.
-    #[arg(long, default_value_t = 4500)]
+    #[arg(long, default_value_t = 4800)]
     changed_file_count: usize,
+    /// The same for the last checkout.
+    #[arg(long, default_value_t = 44_000)]
+    large_changed_file_count: usize,
+    /// A directory of C sources, which is committed and then compiled in both trees.
+    #[arg(long)]
+    compiled_directory: Option<PathBuf>,
+    /// Give the trees no .git.
+    #[arg(long)]
+    no_git: bool,
     /// How often each step is timed.
     #[arg(long, default_value_t = 5)]
     round_count: usize,
@@ -41,6 +59,7 @@ struct Benchmark<'a> {
     directory: &'a Path,
     leaf: PathBuf,
     tree: SourceTree,
+    no_git: bool,
     report: Report,
 }
 
@@ -61,14 +80,12 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
     )?;
     drop(cluster);
     fs::write(leaf.join(".gitignore"), "/build/\n/scratch/\n")?;
-    let commits = create_commits(
-        &weir,
-        &leaf,
-        &tree,
-        options.changed_file_count,
-        2 * options.round_count,
-        seed,
-    )?;
+    if let Some(source) = &options.compiled_directory {
+        run_script(&leaf, r#"cp -r "$0" compiled"#, &source.canonicalize()?)?;
+    }
+    let mut counts = vec![options.changed_file_count; 2 * options.round_count];
+    counts.push(options.large_changed_file_count);
+    let commits = create_commits(&weir, &leaf, &tree, &counts, seed)?;
     confine_to_cores(0..options.core_count)?;
     weir.run(&leaf, &["daemon", "start"])?;
     let mut benchmark = Benchmark {
@@ -76,55 +93,126 @@ pub(super) fn run_benchmark(options: &Options, directory: &Path, seed: u64) -> R
         directory,
         leaf,
         tree,
+        no_git: options.no_git,
         report: Report::default(),
     };
-    let result = benchmark.run_steps(options.round_count, &commits);
-    let removed = benchmark.remove_tree("mounted");
+    let result = benchmark.run_steps(options, &commits);
+    let removed = KINDS.iter().rev().try_for_each(|(kind, _)| {
+        std::thread::sleep(PAUSE);
+        benchmark.remove_tree(kind, &format!("removal after all that, {kind}"))
+    });
     benchmark.weir.run(&benchmark.leaf, &["daemon", "stop"])?;
     result.and(removed).map(|()| benchmark.report)
 }
 
+/// Returns the output of the shell `script`, whose `$0` is `argument`.
+fn run_script(directory: &Path, script: &str, argument: &Path) -> Result<String> {
+    let mut command = Command::new("sh");
+    let command = command.args(["-ec", script]).arg(argument);
+    let output = command.current_dir(directory).output()?;
+    ensure!(
+        output.status.success(),
+        "`{script}` failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(String::from_utf8(output.stdout)?)
+}
+
 impl Benchmark<'_> {
-    fn run_steps(&mut self, round_count: usize, commits: &[(String, Overlay)]) -> Result<()> {
-        for _ in 1..round_count {
-            self.add_tree(KINDS[1], &commits[0].0)?;
-            self.remove_tree(KINDS[1].0)?;
-        }
-        for kind in KINDS.into_iter().rev() {
-            self.add_tree(kind, &commits[0].0)?;
+    fn run_steps(&mut self, options: &Options, commits: &[(String, Overlay)]) -> Result<()> {
+        let round_count = options.round_count;
+        let (first_id, (last_commit, commits)) = (
+            &commits[0].0,
+            commits[1..].split_last().context("no commit")?,
+        );
+        self.add_tree(
+            "first tree of the leaf, mounted",
+            "first",
+            first_id,
+            KINDS[1].1,
+        )?;
+        let lines = self.search_tree("first search of the leaf, mounted", "first")?;
+        ensure!(
+            lines.len() >= options.file_count / 10 * 9,
+            "the search skipped files"
+        );
+        self.measure_idle_trees(&commits[0].0)?;
+        self.remove_tree("first", "removal after a search, mounted")?;
+        for (kind, arguments) in KINDS.into_iter().rev() {
+            self.add_tree(&format!("new tree, {kind}"), kind, first_id, arguments)?;
         }
         rustix::fs::syncfs(fs::File::open(self.directory)?)?;
-        for commit in &commits[1..=round_count] {
+        for commit in &commits[..round_count] {
             self.check_out("reader's", commit)?;
         }
         self.compare_searches("first search")?;
         self.compare_searches("second search")?;
-        self.compare_searches("third search")?;
-        for commit in &commits[round_count + 1..] {
+        for commit in &commits[round_count..] {
             self.check_out("searcher's", commit)?;
             self.compare_searches("search after a checkout")?;
         }
+        self.check_out("searcher's large", last_commit)?;
         for _ in 0..round_count {
             self.write_files("build", "a build directory")?;
+            for (kind, _) in KINDS
+                .iter()
+                .filter(|_| options.compiled_directory.is_some())
+            {
+                let root = self.directory.join(kind);
+                self.report.measure(&format!("compile, {kind}"), || {
+                    run_script(
+                        &root,
+                        COMPILE_SCRIPT,
+                        Path::new(&options.core_count.to_string()),
+                    )
+                })?;
+            }
         }
         Ok(())
     }
 
-    fn add_tree(&mut self, (kind, options): (&str, &[&str]), id: &str) -> Result<()> {
-        let path = format!("../{kind}");
-        let arguments = [&["worktree", "add", &path, id], options].concat();
-        self.report.measure(&format!("new tree, {kind}"), || {
-            self.weir.run(&self.leaf, &arguments).map(drop)
-        })
+    /// Adds mounted trees at `id`, and reports what each takes beyond what they share.
+    fn measure_idle_trees(&mut self, id: &str) -> Result<()> {
+        let pid = self.weir.run(&self.leaf, &["status"])?["connection"]["daemon_pid"].to_string();
+        let read_usage = |directory: &Path| -> Result<Vec<f64>> {
+            std::thread::sleep(2 * PAUSE);
+            let output = run_script(directory, USAGE_SCRIPT, Path::new(&pid))?;
+            output
+                .split_whitespace()
+                .map(|text| Ok(text.parse()?))
+                .collect()
+        };
+        let names = Vec::from_iter((0..IDLE_TREE_COUNT).map(|index| format!("idle-{index}")));
+        let before = read_usage(self.directory)?;
+        for name in &names {
+            self.add_tree("new tree, mounted", name, id, KINDS[1].1)?;
+            if !self.no_git {
+                run_script(&self.directory.join(name), "git status", Path::new("sh"))?;
+            }
+        }
+        let differences = read_usage(self.directory)?.into_iter().zip(before);
+        for (resource, (after, before)) in ["memory", "disk"].into_iter().zip(differences) {
+            let megabytes = (after - before) / 1e3 / IDLE_TREE_COUNT as f64;
+            self.report
+                .add_sample(&format!("idle tree's {resource}, MB"), megabytes);
+        }
+        names
+            .iter()
+            .try_for_each(|name| self.remove_tree(name, "removal, mounted"))
     }
 
-    fn remove_tree(&self, kind: &str) -> Result<()> {
-        self.weir
-            .run(
-                &self.leaf,
-                &["worktree", "remove", "--force", &format!("../{kind}")],
-            )
-            .map(drop)
+    fn add_tree(&mut self, step: &str, name: &str, id: &str, options: &[&str]) -> Result<()> {
+        let path = format!("../{name}");
+        let mut arguments = [&["worktree", "add", &path, id], options].concat();
+        arguments.extend(self.no_git.then_some("--no-git"));
+        self.report
+            .measure(step, || self.weir.run(&self.leaf, &arguments).map(drop))
+    }
+
+    fn remove_tree(&mut self, name: &str, step: &str) -> Result<()> {
+        let arguments = ["worktree", "remove", &format!("../{name}")];
+        self.report
+            .measure(step, || self.weir.run(&self.leaf, &arguments).map(drop))
     }
 
     fn check_out(&mut self, agent: &str, (id, overlay): &(String, Overlay)) -> Result<()> {
@@ -174,31 +262,24 @@ impl Benchmark<'_> {
         Ok(())
     }
 
-    /// Counts the matching lines of every file in both trees, which must agree.
-    fn compare_searches(&mut self, name: &str) -> Result<()> {
-        let mut outputs = Vec::new();
-        for (kind, _) in KINDS {
-            let mut command = Command::new("grep");
-            command
-                .args([
-                    "-rc",
-                    "--exclude-dir=.weir",
-                    "--exclude-dir=.git",
-                    "--exclude=.git",
-                    ";",
-                    ".",
-                ])
-                .current_dir(self.directory.join(kind));
-            let output = self
-                .report
-                .measure(&format!("{name}, {kind}"), || Ok(command.output()?))?;
-            ensure!(output.status.success(), "grep failed in the {kind} tree");
-            let mut lines =
-                Vec::from_iter(String::from_utf8(output.stdout)?.lines().map(str::to_owned));
-            lines.sort();
-            outputs.push(lines);
-        }
-        ensure!(outputs[0] == outputs[1], "the trees differ");
+    /// Returns the sorted counts of the matching lines of each file in the tree `name`.
+    fn search_tree(&mut self, step: &str, name: &str) -> Result<Vec<String>> {
+        let root = self.directory.join(name);
+        let search = || run_script(&root, SEARCH_SCRIPT, Path::new("sh"));
+        let mut lines = Vec::from_iter(
+            self.report
+                .measure(step, search)?
+                .lines()
+                .map(str::to_owned),
+        );
+        lines.sort();
+        Ok(lines)
+    }
+
+    fn compare_searches(&mut self, step: &str) -> Result<()> {
+        let [plain, mounted] =
+            KINDS.map(|(kind, _)| self.search_tree(&format!("{step}, {kind}"), kind));
+        ensure!(plain? == mounted?, "the trees differ");
         Ok(())
     }
 

@@ -13,9 +13,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use fuser::{
     Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite,
-    Request, RequestId, SecurityContext, SetAttr, WriteFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
+    ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use rustix::fs::FileType;
 
@@ -312,7 +312,7 @@ impl Filesystem for RequestHandler {
     fn open(&self, request: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         #[cfg(test)]
         crate::tests::mounted::delayed_replies::delay_edit(request.pid());
-        self.run_job(request, move |shared, requester| {
+        let open = move |shared: &Shared, requester| {
             let register = |file: &File| reply.open_backing(file);
             match open_node(shared, requester, id.0, flags.acc_mode(), register) {
                 Ok(OpenedFile::Cached(flags)) => reply.opened(FileHandle(0), flags),
@@ -323,7 +323,12 @@ impl Filesystem for RequestHandler {
                 ),
                 Err(error) => reply.error(to_errno(error)),
             }
-        });
+        };
+        // A reader waits for no other request, and for the daemon only briefly.
+        match flags.acc_mode() {
+            OpenAccMode::O_RDONLY => open(&self.shared, Requester(request.pid())),
+            _ => self.run_job(request, open),
+        }
     }
 
     fn create(
