@@ -37,3 +37,12 @@ invalidate entries instead of expiring them. Now only an added or deleted entry 
 The server knows every directory named `.weir`, and the mount table has the mount points. Whoever drops the last reference to a mount frees its inodes, so the server keeps one until the command has finished.
 A daemon renames the tree into the leaf, and deletes it at the lowest priority. The next daemon finishes what a killed one left. A tree on another mount is deleted in place, since a hidden directory beside it would be the user's to clean up.
 
+## Result
+
+[The figures](../../docs/performance/mounted-trees.md) are from three alternated runs on an idle machine, without `.git`. Adding a tree fell from 380 ms to 65, and removing one from 1.7 s to 12 ms. An idle one takes 9 MB of memory instead of 77, and 1.8 MB of disk instead of 13.
+The changes were not measured one by one, and the checkout also lost two checks meanwhile.
+
+- A checkout of 44,000 cached files misses its 400 ms. The server takes 410 to 490 ms of it, and the prototype needed 168 to expire that many entries.
+- Removing a plain tree takes 200 ms, and still walks it to look for nested trees.
+- After a daemon's start, each tree's first command still lists all its files once, in about 200 ms.
+- With `.git`, an idle tree took 42 MB of memory and 19 MB of disk in one run, while git's index was still filled by `lstat`.

@@ -67,3 +67,20 @@ Only after 0.1 s does it get a new inode and `ESTALE`. The kernel's `flock` lock
 
 Passthrough also ends the loss of mapped stores with a killed server, for edits. A stored file that is opened for writing stays in the page cache, since copying at `open` would cost two fsyncs even if nothing is written.
 
+## Result
+
+[The figures](../../docs/performance/mounted-trees.md) are from three alternated runs on an idle machine. A tree's first search fell from 13 to 15 s to about 6, and writing 10,000 files from 4.3 s to 3.3. **Both targets are missed.**
+
+A repeated search of a single tree got slower, from 3.3 s to 4.1: 0.5.0 read its own page cache, and passthrough registers a backing file at each `open`. That is the price of one copy. The case that it is for, 13 trees in 8 GB, was not run here.
+
+On the busy machine, a ripgrep without output took 1.8 to 2.1 s when repeated, and plain files took half as long in the prototypes' runs as in this benchmark. I did not find out whether the machine or the output explains that.
+In a profile, wakeups and context switches took 25% of the two cores, and 15% was idle.
+
+| Threads that read requests | A repeated search, s, three runs on the busy machine |
+|---|---|
+| 1 | 2.5 to 3.2 |
+| 2 | 2.3 to 2.5 |
+| 3 | 2.0 to 2.1 |
+| **4** | 1.8 to 2.1 |
+
+I expected fewer threads to save wakeups. Not tried: polling only during a search, which gave the prototype 25%, FUSE over io_uring, which this kernel has switched off, and keeping the registrations between searches.
