@@ -19,6 +19,6 @@ file failed the command, as an independent tester (a model) showed with one belo
 
 **Rejected.** Finding mappings in `/proc/*/maps` misses other PID namespaces. Syncing every cached file would cost each `status` a call for each file that a search has read.
 
-**Cost.** Each `open` in the tree is now a request to the server. [The figures](../../../docs/performance/mounted-trees.md#opens-and-writes) have a repeated search at 296 to 909 ms, which took 123 to 146 before.
+**Cost.** Each `open` in the tree is now a request to the server. A repeated search of 10,000 files then took 296 to 909 ms, and 123 to 146 before.
 
 **Test.** `writers_that_never_stop_storing_through_mappings_block_no_commit`, in crates/weir/tests/e2e/working_tree/mounts.rs. It failed with both attempts. No test fails with the released method.
