@@ -43,7 +43,9 @@ pub(super) fn receive_report(
     wait.reporters |= 1 << reporter_id;
     wait.has_small_configuration |= model.has_small_configuration(reporter);
     if model.configurations.len() > 1 {
-        wait.reports[reporter_id] = (reporter.term, last);
+        let (term, position) = &mut wait.reports[model.get_voter_class(reporter_id)];
+        *term = reporter.term.max(*term);
+        *position = last.max(*position);
     }
     if model.rule.uses_reported_voters && last > node.bound.max(node.log.get_last_position()) {
         wait.voters = model.get_required_reporters(reporter);

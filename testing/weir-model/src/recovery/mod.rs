@@ -21,7 +21,7 @@ use stateright::{Model, Property};
 use self::actions::{Action, add_fault_actions, add_raft_actions, add_recovery_actions};
 pub(crate) use self::checks::run_checks;
 use self::goals::{Goal, meets_goal};
-use self::log::{Log, NodeSet, Position};
+use self::log::{Log, NodeSet, Position, contains_node};
 use self::rule::{Rule, SoloRule};
 use self::state::{Node, Role, State};
 
@@ -128,6 +128,15 @@ impl RecoveryModel {
         (0..self.node_count).fold(0, |set, id| {
             set | u8::from(predicate(&state.nodes[id])) << id
         })
+    }
+
+    /// Returns the lowest node that votes in the same configurations as the node `id`.
+    fn get_voter_class(&self, id: usize) -> usize {
+        let is_equivalent = |other: &usize| {
+            let mut configurations = self.configurations.iter();
+            configurations.all(|set| contains_node(*set, id) == contains_node(*set, *other))
+        };
+        (0..id).find(is_equivalent).unwrap_or(id)
     }
 
     fn get_applied_voters(&self, node: &Node) -> NodeSet {

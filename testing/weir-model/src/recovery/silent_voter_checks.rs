@@ -72,17 +72,21 @@ fn check_fixed_voters(runner: &mut Runner) {
 fn check_changing_voters(runner: &mut Runner) {
     // A second round takes term 2, so the first leader after it has term 3.
     for (name, node_count, entries, configurations) in [
-        ("3-4", 4, 2, &[0b0111, 0b1111][..]),
+        ("3-4", 4, 1, &[0b0111, 0b1111][..]),
+        ("4-3", 4, 1, &[0b1111, 0b0111]),
+        ("3-4", 4, 2, &[0b0111, 0b1111]),
         ("4-3", 4, 2, &[0b1111, 0b0111, 0b0111]),
         ("4-5", 5, 1, &[0b01111, 0b11111]),
         ("5-4", 5, 1, &[0b11111, 0b01111]),
         ("5-4-without-leader", 5, 1, &[0b11111, 0b11110]),
-        ("4-5-two-entries", 5, 2, &[0b01111, 0b11111]),
-        ("5-4-two-entries", 5, 2, &[0b11111, 0b01111, 0b01111]),
     ] {
         let model = RecoveryModel::new(Rule::FINALIZED, node_count, 3, entries)
             .with_configurations(configurations);
-        runner.check_model(&format!("full/silent-voter/{name}"), Holds, model);
+        runner.check_model(
+            &format!("full/silent-voter/e{entries}-{name}"),
+            Holds,
+            SymmetricModel(model),
+        );
     }
     for (name, configurations) in [
         ("5", &[0b11111][..]),

@@ -22,7 +22,7 @@ pub(super) struct Wait {
     /// Whether the node's log, or one that was reported in this round, has too few voters for two rounds.
     pub(super) has_small_configuration: bool,
     pub(super) barrier: Position,
-    /// The term and last position of each reporter. They are kept only if the voters can change.
+    /// The highest reported term and last position of each voter class. They are kept only if the voters can change.
     pub(super) reports: [(u8, Position); MAX_NODES],
 }
 

@@ -16,10 +16,9 @@ impl Model for SymmetricModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        assert_eq!(
-            self.0.configurations.len(),
-            1,
-            "symmetry reduction requires fixed membership"
+        assert!(
+            self.0.solo_rule.is_none(),
+            "a solo rule gives the last node a role of its own"
         );
         self.0.init_states()
     }
@@ -41,11 +40,13 @@ impl Model for SymmetricModel {
     }
 }
 
-/// Renames the nodes in a canonical order. Valid only with fixed membership.
+/// Renames the nodes in a canonical order. A node takes only the name of one that votes in the same configurations.
 fn sort_nodes(model: &RecoveryModel, state: &mut State) {
     let original = state.nodes;
-    let mut order = [0, 1, 2, 3, 4];
-    order[..model.node_count].sort_by_key(|id| {
+    let mut new_ids = [0, 1, 2, 3, 4];
+    new_ids[..model.node_count].sort_by_key(|id| model.get_voter_class(*id));
+    let mut old_ids = new_ids;
+    old_ids[..model.node_count].sort_by_key(|id| {
         let node = &original[*id];
         let is_reporter = original.iter().any(|other| {
             other
@@ -64,14 +65,20 @@ fn sort_nodes(model: &RecoveryModel, state: &mut State) {
             is_reporter,
         );
         (
+            model.get_voter_class(*id),
             node.role,
             node.term,
             node.log,
+            node.applied_index,
             node.vote != 0,
             messages,
             recovery,
         )
     });
+    let mut order = [0; MAX_NODES];
+    for (new_id, old_id) in new_ids.into_iter().zip(old_ids) {
+        order[new_id] = old_id;
+    }
     let rename = |set: NodeSet| match set {
         0 => 0,
         _ => (0..MAX_NODES).fold(0, |new, id| new | (set >> order[id] & 1) << id),
