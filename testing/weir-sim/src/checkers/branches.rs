@@ -44,7 +44,8 @@ pub(crate) struct BranchChecker {
     /// By epoch, branch and source.
     landings: BTreeMap<(u64, String, Id), Landing>,
     /// The branch and source of each refusal as reverted work. The leader's tip may be unknown until later.
-    revert_refusals: Vec<(String, Id)>,
+    /// The flag says that the branch had no known tip, so that the landing would have protected it at one of its heads.
+    revert_refusals: Vec<(String, Id, bool)>,
     pub cancellations: CancellationChecker,
 }
 
@@ -145,7 +146,8 @@ impl BranchChecker {
                         tip.is_none_or(|tip| cluster.model.find_merge_bases(tip, source).is_empty())
                     }
                     RefusalReason::RevertedWork => {
-                        self.revert_refusals.push((branch.to_owned(), source));
+                        self.revert_refusals
+                            .push((branch.to_owned(), source, tip.is_none()));
                         true
                     }
                     RefusalReason::Abandoned => self.cancellations.is_closed(source),
@@ -235,16 +237,22 @@ impl BranchChecker {
         Ok(())
     }
 
-    /// Checks that each source that was refused as reverted work continues a landing that a committed tip has undone.
+    /// Checks that each source that was refused as reverted work continues a landing that a tip or first head has undone.
     pub(crate) fn check_revert_refusals(&self, model: &Model) -> CheckResult {
-        for (branch, source) in &self.revert_refusals {
+        for (branch, source, was_unprotected) in &self.revert_refusals {
             let tips = self
                 .records
                 .get(branch)
                 .into_iter()
                 .flat_map(BTreeMap::values)
                 .filter_map(BranchRecord::get_tip);
-            let tips: BTreeSet<Id> = tips.flat_map(|tip| model.list_first_parents(tip)).collect();
+            let heads = model.list_manifests().filter(|&id| {
+                *was_unprotected && model.get_manifest(id).header().branch == *branch
+            });
+            let tips: BTreeSet<Id> = tips
+                .chain(heads)
+                .flat_map(|tip| model.list_first_parents(tip))
+                .collect();
             require!(
                 tips.into_iter()
                     .any(|tip| continues_undone_landing(model, *source, tip)),
