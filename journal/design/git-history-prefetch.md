@@ -16,3 +16,5 @@ first parent for its gap commit. Each fetch also waits for the leaf's fsync.
 
 The fork point usually arrives with the commit, as its baseline. So one round trip remains, beside the writing of the files. A checkout that writes its files faster than that still waits for the rest of it,
 and a task of several commits takes one round trip for each.
+
+In one trace of a handoff on loopback, the update waited for no hub. The gain was not timed.

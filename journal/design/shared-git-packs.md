@@ -20,7 +20,7 @@ The `.keep` file of each pack maps weir's ids to git's, so the directory is the 
 | Compression | Stored blobs take 620 MB, and deflated ones 169 | Blobs at level 1. Trees and commits are stored |
 | Sealing every second | About five fsyncs a second for each leaf, beside those of commits | Pending entries in memory |
 | Which link a tree may drop | An epoch in a list file is wrong after the leaf is restored. Comparing indexes needs a durable record before the deletion | The daemon remembers which packs it merged. Any other link becomes a private pack, and is pruned |
-| Which packs to check after a power loss | A list in the record with the boot's id needs one more write. | A pack stays writable until it is synced |
+| Which packs to check after a power loss | A list in the record with the boot's id needs one more write | A pack stays writable until it is synced |
 | SHA-1 | gitoxide's already uses SHA-NI, and its documentation puts the detection of collisions at 16 to 22% | Kept |
 
 A model of 8 hours at 40 blobs a second with 13 trees gave 0.54 MB/s of writes, 11 packs and a peak of 630 MB, without the replaced blobs. The unit test replaces every file 58 times, as a day does, and
@@ -34,3 +34,19 @@ Merged links disappear after nearly every checkout, so that would have been comm
 
 Now only a command that moves the tree deletes packs, behind its placeholders. git may have named an unused object since the marking, so that command walks the objects that git has added, and keeps the packs if it
 finds one. git also writes no object that a pack has, and only touches that pack. weir therefore dates its packs two minutes back, and keeps one with a recent mtime.
+
+## Figures
+
+These are from a machine with a load average of 60 to 130, on two pinned cores, with 60,000 files and a build without LTO. They show where the time is, and are no comparison.
+
+| | |
+|---|---|
+| The base pack, with libdeflate at level 1 | 149 MB. 0.5.0's, with zlib-rs and the trees, has 160 MB |
+| What a second, mounted tree's `.git` has of its own | 11.6 MB |
+| `worktree add --mount`, with and without `.git` | 309 to 376 ms, and 93 to 482 ms; three runs. The target of 100 ms for the difference is missed here |
+| From no leaf to `git status` | 7.7 to 9.1 s in three runs. The target of 6 s is missed here |
+| Of one such clone's 16 s of CPU | Deflate 3.1 s and SHA-1 0.8 s. Both cores were busy, so the overlap with the download saves only the second decoding |
+| The blobs that arrived before the clone subscribed, and were packed afterwards | 22% of the bytes in a plain clone, and 5% in a mounted one |
+| `.git`'s part of a handoff of about 20 files, mounted | 40 to 135 ms. In a profile 36% of the daemon's time was the kernel clearing fresh pages, and 3% was deflate |
+
+A first pack without compression would save about 2 s of CPU by our estimate, and write 616 MB that a background rebuild must compress anyway. It was not built. Neither was ISA-L's faster deflate, whose build needs an assembler.
