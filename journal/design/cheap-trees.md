@@ -45,4 +45,4 @@ The changes were not measured one by one, and the checkout also lost two checks 
 - A checkout of 44,000 cached files misses its 400 ms. The server takes 410 to 490 ms of it, and the prototype needed 168 to expire that many entries.
 - Removing a plain tree takes 200 ms, and still walks it to look for nested trees.
 - After a daemon's start, each tree's first command still lists all its files once, in about 200 ms.
-- With `.git`, an idle tree took 42 MB of memory and 19 MB of disk in one run, while git's index was still filled by `lstat`.
+- With `.git`, an idle tree took 11 MB of memory in one run on a busy machine, and 42 MB while git's index was still filled by `lstat`. Its disk was 19 MB in that earlier run, and 33 MB in the later one, whose trees were 44,000 files away from `main`. I did not examine why.
