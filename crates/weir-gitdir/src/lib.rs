@@ -51,6 +51,7 @@ use weir_format::{FileState, Id};
 use weir_history::{History, PickDirection};
 use weir_protocol::Tag;
 
+pub use self::buffer::release_idle_buffers;
 pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};

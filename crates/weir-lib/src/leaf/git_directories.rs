@@ -95,6 +95,7 @@ impl GitDirectories {
 
     /// Forgets the unused entries without a directory, and those whose directory has been deleted or moved.
     pub fn release_deleted(&self) {
+        weir_gitdir::release_idle_buffers();
         let entries = Vec::from_iter(self.entries.lock().values().cloned());
         for entry in entries {
             if let Some(mut directory) = entry.directory.try_lock() {

@@ -22,7 +22,7 @@ const KINDS: [(&str, &[&str]); 4] = [
 ];
 const TASK_FILE_COUNT: usize = 10;
 /// The background work of one tree ends before the next is timed.
-const PAUSE: Duration = Duration::from_millis(700);
+const PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub(super) struct Options {
@@ -93,10 +93,12 @@ fn run_git(root: &Path, arguments: &[&str]) -> Result<String> {
 impl Benchmark<'_> {
     fn run_steps(&mut self, seed: u64) -> Result<()> {
         for (name, options) in KINDS {
-            self.add_tree(name, options)?;
+            let milliseconds = self.add_tree(name, options)?;
+            self.report
+                .add_sample(&format!("new tree, {name}"), milliseconds);
         }
         rustix::fs::syncfs(fs::File::open(self.directory)?)?;
-        for (kind, options) in KINDS[2..].repeat(self.options.round_count) {
+        for (kind, options) in KINDS[2..].repeat(self.options.round_count.saturating_sub(1)) {
             std::thread::sleep(PAUSE);
             let milliseconds = self.add_tree("new", options)?;
             self.report
