@@ -8,6 +8,8 @@ about 240 ms for each checkout on two cores, and a ten-file checkout takes 7 ms.
 
 ## When to write it
 
+This was the design until 0.5.0. [Now every command updates `.git`](git-index.md), and there are no leases.
+
 | Option | Result |
 |---|---|
 | At the end of each command | 452 against 149 ms for a checkout without a daemon. It is the fallback where there are no leases |
