@@ -8,8 +8,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use foldhash::HashMap;
 use gix_index::entry::{Flags, Mode, Stat};
 use rustix::fs::{AtFlags, statat};
+use weir_format::path::iterate_ancestors;
 use weir_format::validate_path;
 use weir_history::HistoryError;
 use weir_os::threads::map_parallel;
@@ -195,6 +197,12 @@ fn read_stats(
     let mounted_stats =
         (target.read_mounted_stats)(&Vec::from_iter(files.iter().map(|&(path, _)| path)));
     let root = File::open(target.tree_root)?;
+    let get_mounted_stat = |index: usize| *mounted_stats.get(index)?;
+    let read_path_stat = |path: &[u8]| {
+        let stat = statat(&root, path, AtFlags::SYMLINK_NOFOLLOW);
+        stat.ok().map(convert_stat)
+    };
+    let precedes_scan = |stat: &Stat| SystemTime::from(stat.ctime) < scan.time;
     let read_stat = |&index: &usize| {
         let (path, file) = (files[index].0, files[index].1?);
         // A path from the old index can be anything.
@@ -208,19 +216,32 @@ fn read_stats(
                 .binary_search_by(|other| other[..].cmp(path))
                 .err()?;
         }
-        let stat = match mounted_stats.get(index) {
-            Some(&Some(stat)) => stat,
-            _ => convert_stat(statat(&root, path, AtFlags::SYMLINK_NOFOLLOW).ok()?),
-        };
-        (SystemTime::from(stat.ctime) < scan.time).then_some(stat)
+        get_mounted_stat(index)
+            .or_else(|| read_path_stat(path))
+            .filter(precedes_scan)
     };
     let indexes = Vec::from_iter(0..files.len());
-    map_parallel(
+    let mut stats = map_parallel(
         &indexes,
         choose_thread_count(),
         || (),
-        |(), index| Ok(read_stat(index).unwrap_or_default()),
-    )
+        |(), index| io::Result::Ok(read_stat(index)),
+    )?;
+
+    // A rename can put another file at a path and keep its ctime, but it changes that of one of the path's directories.
+    let mut directory_verdicts = HashMap::default();
+    for (index, stat) in stats.iter_mut().enumerate() {
+        let is_unchanged = |directory| {
+            *directory_verdicts
+                .entry(directory)
+                .or_insert_with(|| read_path_stat(directory).filter(precedes_scan).is_some())
+        };
+        let mut directories = iterate_ancestors(files[index].0).chain([&b"."[..]]);
+        if stat.is_some() && get_mounted_stat(index).is_none() && !directories.all(is_unchanged) {
+            *stat = None;
+        }
+    }
+    Ok(stats.into_iter().map(Option::unwrap_or_default).collect())
 }
 
 /// git keeps the low 32 bits of each field.
