@@ -56,19 +56,12 @@ fn read_entry_path<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     Some(path)
 }
 
-/// Splits the body of an UNTR extension into the part that names the location, the flags and the global rules, and
-/// the part that lists the directories.
-pub fn split_untracked_header(body: &[u8]) -> Option<(&[u8], &[u8])> {
-    let mut input = body;
+/// weir writes no UNTR extension, but the user may turn git's on.
+fn read_directories(mut input: &[u8]) -> Option<Vec<Vec<u8>>> {
     let location_length = read_varint(&mut input)?;
     input.split_off(..location_length)?;
     input.split_off(..2 * STAT_BYTES + 4 + 2 * HASH_BYTES)?;
     read_text(&mut input)?;
-    Some(body.split_at(body.len() - input.len()))
-}
-
-fn read_directories(body: &[u8]) -> Option<Vec<Vec<u8>>> {
-    let (_, mut input) = split_untracked_header(body)?;
     let mut prefixes: Vec<Vec<u8>> = Vec::new();
     // For each open directory, its index in `prefixes` and how many of its subdirectories are yet to come.
     let mut ancestors: Vec<(usize, usize)> = Vec::new();

@@ -11,7 +11,6 @@ mod index;
 pub mod protocol;
 
 pub use self::hook::run_hook;
-pub use self::index::split_untracked_header;
 
 /// The executable that calls [`run_hook`].
 pub const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fsmonitor"));

@@ -57,9 +57,8 @@ impl NewIndex {
         self.index.write_to(&file, || {
             let mut extensions =
                 Vec::from_iter(self.tree_extension.map(|data| (TREE_EXTENSION, data)));
-            let indexes = [&self.old_index, &self.index];
             modified_time =
-                add_monitor_extensions(&mut extensions, files, target, &self.scan, indexes)?;
+                add_monitor_extensions(&mut extensions, files, target, &self.scan, &self.index)?;
             drop(self.old_index);
             other_work().map(|()| extensions)
         })?;

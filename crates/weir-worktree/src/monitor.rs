@@ -19,7 +19,7 @@ use weir_gitdir::MonitorSnapshot;
 use weir_os::files::allow_absence;
 use weir_os::unix_socket::shorten_path;
 
-use crate::disk::{FileSystem, select_mount_points};
+use crate::disk::select_mount_points;
 use crate::journal::Readiness;
 use crate::open_tree::OpenTree;
 use crate::scan::{LogPosition, Scope};
@@ -179,19 +179,9 @@ fn build_reply(tree: &mut OpenTree, request: &Request<'_>, mount_points: &Scope)
 
 /// Returns the start of the change log for a new index of git. A scan of the whole tree must directly precede it.
 pub(crate) fn take_snapshot(tree: &OpenTree) -> Option<MonitorSnapshot> {
-    // The directories of a 0.5.0 server have the size 0.
-    let disk = &tree.disk;
-    let has_exact_directory_stats = disk.file_system == FileSystem::MountedTree
-        && disk
-            .system
-            .stat(disk.root())
-            .is_ok_and(|root| root.size > 0)
-        && disk.list_mount_points().is_ok_and(|paths| paths.is_empty());
     let mut log = tree.detector.get_change_log()?.lock();
     Some(MonitorSnapshot {
-        has_exact_directory_stats,
         token: encode_token(log.issue_position(), &Scope::default()),
-        unobserved_paths: log.list_unobserved_paths(),
     })
 }
 

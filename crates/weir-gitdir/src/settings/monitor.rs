@@ -9,7 +9,6 @@ use bstr::ByteSlice;
 use weir_fsmonitor::{PROGRAM, PROGRAM_VERSION};
 
 use super::config_files::{Entry, list_entries};
-use crate::MonitorSnapshot;
 use crate::files::Files;
 
 /// The settings are in a file of their own, which exists only while the hook is in use.
@@ -39,14 +38,14 @@ pub(crate) enum MonitorUsage {
     WithChangeTimes,
 }
 
-/// Makes git use the hook if there is a `snapshot`, as far as no setting of the user conflicts with that.
+/// Makes git use the hook if `has_server`, as far as no setting of the user conflicts with that.
 pub(crate) fn configure_monitor(
     files: &Files,
     tree_root: &Path,
-    snapshot: Option<&MonitorSnapshot>,
+    has_server: bool,
 ) -> io::Result<MonitorUsage> {
     let mut usage = MonitorUsage::Off;
-    if snapshot.is_some()
+    if has_server
         && add_includes(files)?
         && let Ok(entries) = list_entries(tree_root)
     {
@@ -61,9 +60,6 @@ pub(crate) fn configure_monitor(
             "[fsmonitor]\n\tallowRemote = true\n\
              [core]\n\tfsmonitor = {HOOK_COMMAND}\n\tfsmonitorHookVersion = 2\n"
         );
-        if snapshot.is_some_and(|snapshot| snapshot.has_exact_directory_stats) {
-            settings += "\tuntrackedCache = true\n";
-        }
     }
     if usage == MonitorUsage::WithChangeTimes {
         // git may run with a global configuration that this process does not have.
@@ -78,7 +74,6 @@ fn get_usage_limit(entry: &Entry) -> MonitorUsage {
     let has_value = |value: &str| entry.value.as_deref() == Some(value.as_bytes());
     match &*entry.key {
         "core.fsmonitor" if !has_value(HOOK_COMMAND) => MonitorUsage::Off,
-        "core.untrackedcache" if !is_true() => MonitorUsage::Off,
         "core.trustctime" if !is_true() => MonitorUsage::WithoutChangeTimes,
         "core.checkstat" if !has_value("default") => MonitorUsage::WithoutChangeTimes,
         _ => MonitorUsage::WithChangeTimes,

@@ -16,6 +16,7 @@ fn sleep_until_next_second() {
 fn new_file_is_listed_if_a_command_that_lists_none_follows_a_restart() {
     run_variants(|variant| {
         let fixture = Fixture::create(variant);
+        fixture.run_git("config core.untrackedCache true");
         for command_line in ["add top", "status -uno"] {
             fixture.wait_until_monitored();
             fixture.agent.kill_daemon();
@@ -215,18 +216,17 @@ fn edit_through_a_hard_link_outside_the_tree_is_listed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: git omits a new file under a mount")]
 fn new_file_under_a_mount_in_a_mounted_tree_is_listed_without_the_hook() {
-    const KNOWN_ISSUE: &str = "known issue: git omits a new file under a mount";
-    // `should_panic` would fail a skipped test.
-    assert!(can_mount_trees(), "{KNOWN_ISSUE} (skipped)");
+    if !can_mount_trees() {
+        return;
+    }
     let fixture = Fixture::create(&Variant {
         git_program: "git".into(),
         is_mounted: true,
     });
     fs::create_dir(fixture.cluster.get_root().join("volume")).unwrap();
     // On a loaded machine, the two changes of the directory may fall into different seconds.
-    for attempt in 0..20 {
+    for attempt in 0..3 {
         let script = format!(
             r#"mount --bind ../volume c
             git() {{ command git -c core.fsmonitor=false "$@"; }}
@@ -240,9 +240,6 @@ fn new_file_under_a_mount_in_a_mounted_tree_is_listed_without_the_hook() {
             .current_dir(&fixture.agent.directory)
             .run()
             .expect_success();
-        assert!(
-            status.contains(&format!("c/new-{attempt}\n")),
-            "{KNOWN_ISSUE}"
-        );
+        assert!(status.contains(&format!("c/new-{attempt}\n")), "{status}");
     }
 }
