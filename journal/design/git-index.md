@@ -56,3 +56,26 @@ A reader used to wait for a command. Now it fails, so the update also runs befor
 runs it when it is dropped: with a pass over all trees at the end of each command, one agent's command could take another's update, whose command would then return too early.
 
 Four tests of scoped leaves needed `--no-git`, since a `.git` fetches the task's commits and the newest tag, which an unread one never did.
+
+## Results, and what remains
+
+docs/performance/git-directory.md has the figures: a `.git` adds about 20 ms to a checkout of 10 files, about 90 to one of 4,800, and 350 to 580 to a new mounted tree. The targets are 15, 25 and 100.
+The runs of 0.5.0 beside them failed on an option that it lacks, so its 500 ms is the earlier measurement.
+
+| Build, on a busy machine | The stage `git`, 10 files | 4,800 files |
+|---|---|---|
+| The splice alone, with the old packs and without the hook | 67 to 215 | 724 to 1,287 |
+| All changes, on a quiet machine | 16 to 28 | 72 to 116 |
+
+A profile of large mounted checkouts, at a load average of 130 and before the buffers were reused, had these shares of the update's 156 ms of CPU:
+
+| Part | ms | Next step |
+|---|---|---|
+| Editing trees, of which reading 9 and hashing 6 | 35 | Split the root's subdirectories between two threads, and keep the leaf's recent trees in memory |
+| Splicing, of which searching 7 | 32 | Take the positions from the comparison, and splice in place |
+| Loading the index | 24 | |
+| The gap commit's trees | 14 | It is large only where one landing is |
+| Comparing | 14 | It parses each new tree again, as does packing |
+| Packing trees | 15 | Beside the index's hash |
+
+**A wrong guess** was that a ctime before the scan proves that the path still has the scanned file. A rename in between can leave the ctime as it is, and git then missed the edit. A tester (a model) found and fixed that.

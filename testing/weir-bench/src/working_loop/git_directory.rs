@@ -124,9 +124,8 @@ impl Benchmark<'_> {
             )?;
             change.apply(&self.tree, &self.leaf)?;
             overlay.extend(change.0);
-            let reply = self
-                .weir
-                .run(&self.leaf, &["commit", "-m", &message, "--land"])?;
+            self.weir.run(&self.leaf, &["commit", "-m", &message])?;
+            let reply = self.weir.run(&self.leaf, &["land"])?;
             if count > 100 {
                 std::thread::sleep(Duration::from_secs(self.options.landing_age_seconds));
             }
