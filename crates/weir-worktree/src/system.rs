@@ -82,6 +82,9 @@ pub(crate) trait System: Sync {
     /// Fails unless the process may have any number of fanotify marks.
     fn open_fanotify(&self, target: WatchTarget) -> Result<Fanotify>;
 
+    /// Opens a file that `poll` reports once after any mount or unmount.
+    fn open_mount_table(&self) -> io::Result<File>;
+
     /// Returns the user's limit of inotify watches.
     fn read_watch_limit(&self) -> io::Result<usize>;
 
@@ -225,6 +228,10 @@ impl System for Linux {
 
     fn open_fanotify(&self, target: WatchTarget) -> Result<Fanotify> {
         Fanotify::open(&Self, target, 0, rustix::process::getpid().as_raw_pid())
+    }
+
+    fn open_mount_table(&self) -> io::Result<File> {
+        File::open("/proc/self/mountinfo")
     }
 
     fn read_watch_limit(&self) -> io::Result<usize> {

@@ -44,7 +44,7 @@ impl WatchRegistry {
         let file_notifier = open_notifier(WatchTarget::Files).ok();
         Ok(Self {
             system,
-            mount_table: File::open("/proc/self/mountinfo")?,
+            mount_table: system.open_mount_table()?,
             mount_points: Scope::default(),
             has_new_directories: AtomicBool::new(false),
             change_log: Mutex::default(),

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use super::faults::run_with_fanotify;
+use super::faults::{HIDES_MOUNTS, run_with_fanotify};
 use super::fixture::{Fixture, make_files};
 use super::silent_writes::{map_file, refresh_watcher, watch_files};
 use crate::scan::Backlog;
@@ -71,6 +71,7 @@ fn an_overflow_of_the_event_queue_loses_no_change_and_no_writer() {
 #[test]
 fn files_are_watched_again_only_after_a_search_has_ended() {
     run_with_fanotify(|| {
+        HIDES_MOUNTS.set(true);
         let names = Vec::from_iter((0..200).map(|index| index.to_string()));
         let files = Vec::from_iter(names.iter().map(|name| (name.as_str(), "old")));
         let mut fixture = Fixture::with_files(true, &files);

@@ -64,6 +64,8 @@ pub(crate) struct Faults {
 
 thread_local! {
     pub static FAULTS: RefCell<Faults> = RefCell::default();
+    /// Whether new watchers learn of no mount. Those of concurrent tests would make them repeat their scans.
+    pub static HIDES_MOUNTS: Cell<bool> = const { Cell::new(false) };
     static MAY_USE_FANOTIFY: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -279,6 +281,13 @@ impl System for SimulatedSystem {
         Fanotify::open(&Self, target, libc::FAN_REPORT_TID, unsafe {
             libc::gettid()
         })
+    }
+
+    fn open_mount_table(&self) -> io::Result<File> {
+        match HIDES_MOUNTS.get() {
+            true => File::open("/dev/null"),
+            false => Linux.open_mount_table(),
+        }
     }
 
     fn read_watch_limit(&self) -> io::Result<usize> {

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::faults::FAULTS;
+use super::faults::{FAULTS, HIDES_MOUNTS};
 use super::fixture::{Fixture, assert_same_files, list_different_paths, make_files};
 use super::operation::get_seed_count;
 use crate::Error;
@@ -264,6 +264,7 @@ fn reading_more_files_than_the_queue_holds_loses_no_watch_and_no_write() {
 
 #[test]
 fn a_checkout_with_more_events_than_the_queue_holds_loses_no_watch() {
+    HIDES_MOUNTS.set(true);
     let paths: Vec<String> = (0..8000)
         .map(|index| format!("{}/{index}", index / 500))
         .collect();

@@ -8,7 +8,7 @@ use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use super::run_mounted;
 use crate::Error;
 use crate::mount::check_mounting_is_permitted;
-use crate::tests::faults::report_skip;
+use crate::tests::faults::{HIDES_MOUNTS, report_skip};
 use crate::tests::fixture::{Fixture, make_files};
 use crate::tests::silent_writes::watch_files;
 
@@ -122,6 +122,8 @@ fn only_a_mount_below_a_plain_tree_makes_its_watcher_examine_every_file() {
     if let Err(error) = check_mounting_is_permitted() {
         return report_skip(&error.to_string());
     }
+    // With one test thread, an earlier test may have set it.
+    HIDES_MOUNTS.set(false);
     let mut fixture = Fixture::with_files(true, &[("volume/file", "old"), ("other", "old")]);
     watch_files(&mut fixture, 0);
     let issue_position = |fixture: &Fixture| {
