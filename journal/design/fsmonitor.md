@@ -55,6 +55,8 @@ No setting makes git's untracked cache depend on the hook, and without the hook 
 | Only in mounted trees, whose directories report the microseconds of their ctime as their size: commit "Give git an untracked cache only where it is exact without the hook" | 179 | 43 to 49 | Still omits one in a directory that is mounted into the tree |
 | **None** | As above | Not measured: git lists 5,000 directories through FUSE | Chosen, since speed may not cost a right answer |
 
+On a quiet machine, the first design took 49 to 94 ms in a plain tree and 29 to 41 in a mounted one.
+
 Not tried: serve the included configuration file through the mount's server, uncached, and turn the cache on only for a process whose mount namespace has no foreign mount below the root.
 
 ## The program
