@@ -109,6 +109,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [replication-design](design/replication-design.md) | How hubs replicate and acknowledge |
 | [resets-by-content](design/resets-by-content.md) | After a reset or during a merge, the state decides, and not who made it |
 | [restarted-voters](design/restarted-voters.md) | What a voter may do after a restart |
+| [silent-voter](design/silent-voter.md) | Restarted hubs go on without one silent voter |
 | [retrying-commands](design/retrying-commands.md) | Making exit status 4 safe to retry |
 | [reverted-landings](design/reverted-landings.md) | Landing a fix of a reverted task |
 | [rollback-detection](design/rollback-detection.md) | Noticing that a hub was rolled back |

@@ -65,7 +65,23 @@ and each had one large landing. Times are p50 / p99 in ms; the p99 is also the m
 - The guess for the set-up was 80 s, and it took 103 to 179. Three runs then reached a limit of 400 s and were stopped, so the missing runs are probably the worst. Where their last minute went was not recorded.
 - Four new sandboxes in two minutes, with their removals, coincide with the tenfold handoff of round 2. Their effect was not separated from the disk's.
 
-So these runs show the order of magnitude and the stages. A comparison needs one configuration at a time, alternated with 0.5.0, for at least 600 s.
+So these runs show the order of magnitude and the stages.
+
+### One configuration at a time
+
+The same command without searches, on an otherwise idle host with 32 AMD EPYC cores, and builds without LTO. 0.5.0 alternated with `c11a545d`, which has the rules that closed the known losses and no speed work.
+No run had a failure or a violation. Times are p50 / maximum in ms.
+
+| Build; seed | Handoffs | Handoff | To the checkout | New sandbox (count) | Its removal |
+|---|---|---|---|---|---|
+| 0.5.0; 28074 | 35 | 4,207 / 8,849 | 3,042 / 5,906 | 19,888 / 34,544 (3) | 37,129 / 43,589 |
+| 0.5.0; 10923 | 50 | 5,490 / 13,770 | 3,623 / 10,984 | 47,006 (1) | 18,228 |
+| 0.5.0; 7137 | 38 | 2,490 / 7,662 | 1,883 / 4,471 | 14,294 / 16,523 (2) | 25,772 / 41,442 |
+| `c11a545d`; 31776 | 29 | 3,905 / 7,911 | 3,260 / 7,149 | 23,230 / 26,825 (3) | 22,612 / 42,215 |
+| `c11a545d`; 4450 | 37 | 1,801 / 3,276 | 1,431 / 2,531 | None | |
+| `c11a545d`; 11820 | 31 | 1,972 / 5,901 | 1,497 / 4,543 | 14,797 (1) | 14,581 |
+
+The rules made a handoff no slower. The runs show no gain either: the fastest had no new sandbox, whose clone and removal take the machine's two cores for half a minute.
 
 ## Beside stock git
 
