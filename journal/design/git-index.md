@@ -78,4 +78,7 @@ A profile of large mounted checkouts, at a load average of 130 and before the bu
 | Comparing | 14 | It parses each new tree again, as does packing |
 | Packing trees | 15 | Beside the index's hash |
 
+**Updating in every command costs most where agents merge each other.** With 16 trees that each commit and merge another's head in every round, the stage `git` of a merge grew from 9 ms to 220 ms by round 15 (one run).
+0.5.0, in whose trees git had not run, took 24 s for 24 rounds; now 15 rounds take 45 s. The growth has not been profiled.
+
 **A wrong guess** was that a ctime before the scan proves that the path still has the scanned file. A rename in between can leave the ctime as it is, and git then missed the edit. A tester (a model) found and fixed that.

@@ -83,6 +83,31 @@ No run had a failure or a violation. Times are p50 / maximum in ms.
 
 The rules made a handoff no slower. The runs show no gain either: the fastest had no new sandbox, whose clone and removal take the machine's two cores for half a minute.
 
+### Shared leaves, after the first speed work
+
+`--shared`, on the same kind of host. 0.5.0 alternated with `44b73bac`, which has the spliced index, the hook, shared packs and objects, and a token for each tree. Their separate gains are in their own entries.
+
+| Build; seed | Handoffs | Handoff | To the checkout | Search | New sandbox | Its removal | A daemon's cores |
+|---|---|---|---|---|---|---|---|
+| 0.5.0; 26620 | 77 | 11,527 / 42,141 | 8,668 / 35,094 | 43,022 / 108,296 | 37,508 / 40,757 | 966 / 2,032 | 1.04 |
+| 0.5.0; 13804 | 73 | 22,995 / 76,168 | 19,450 / 65,205 | 29,067 / 128,732 | 31,193 / 62,695 | 634 / 787 | 0.97 |
+| 0.5.0; 18445 | 71 | 15,670 / one failed | 12,965 / one failed | 70,747 / 113,704 | 59,360 / 145,987 | 927 / 2,075 | 1.02 |
+| `44b73bac`; 11436 | 67 | 667 / 2,329 | 147 / 1,601 | 5,033 / 10,254 | 1,490 / 1,524 | 32 / 34 | 0.09 |
+| `44b73bac`; 31289 | 71 | 579 / 1,667 | 130 / 542 | 4,414 / 14,935 | 1,648 / 2,109 | 40 / 60 | 0.09 |
+| `44b73bac`; 27514 | 75 | 517 / 1,375 | 115 / 353 | 4,031 / 11,409 | 1,910 / 2,384 | 29 / 36 | 0.08 |
+
+0.5.0 saturates the machine's two cores, so most of its time is probably queueing; in the failure, no agent was free for 60 s. Its runs also waited 24 to 78 s for the host's CPUs, against 2 to 6.
+
+| Stage of `44b73bac` | p50 | Maximum |
+|---|---|---|
+| `git_status` | 400 to 540 | 1,118 to 1,621 |
+| `checkout.git` | 42 to 52 | 182 to 238 |
+| `commit.git` | 18 to 20 | 45 to 119 |
+| `checkout.tree_files` | 9 to 14 | 104 to 127 |
+| `commit.scan` | 10 to 11 | 83 to 342 |
+
+With [the untracked cache](fsmonitor.md), a mounted `git status` had taken 29 to 41 ms on an idle machine. It was removed for a wrong answer, so a safe form of it is the next step.
+
 ## Beside stock git
 
 | Choice | Reason |

@@ -31,8 +31,8 @@ Each search has three terms and one rollback, unless the row says otherwise. The
 | Four | 2 | 22 million | Holds |
 | Four, with two rollbacks | 1 | 8 million | Holds |
 | Three to four; four to three | 1 | 11; 13 million | Holds |
-| Three to four | 2 | | Did not end within an hour on two threads, with no violation so far |
-| Four to five; five to four | 1 | | The same |
+| Three to four | 2 | | Stopped after 100 minutes of CPU time, with no violation so far |
+| Four to five; five to four | 1 | | The same, after 105 and 80 minutes |
 
 The first searches with changes of voters had no symmetry reduction, and did not end within 36 minutes. Nodes that vote in the same configurations are now interchangeable, and share one slot for their reports.
 So the changes between four and five voters rest on the argument above, on partial searches and on the random schedules.
