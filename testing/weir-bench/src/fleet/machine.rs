@@ -14,12 +14,14 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
 use super::agent::{Agent, PushKind};
+use super::breakdown::HandoffTrace;
 use super::git_status::read_git_status;
 use super::leaves::Leaves;
+use super::machine_usage::{NEW_TREES, measure_calibration_ms};
 use super::peer::{Peer, configure_stream, receive_message, send_message};
 use super::pool::AgentPool;
 use super::record::{Clock, MachineRecord, Recorder};
-use super::stopwatch::{Stages, Stopwatch, sum_stages};
+use super::stopwatch::{Stopwatch, sum_stages};
 use super::task::Task;
 use crate::workload::{generate_arrivals, make_random};
 
@@ -84,7 +86,8 @@ struct Handoff {
 #[derive(Serialize, Deserialize)]
 struct Receipt {
     was_idle: bool,
-    stages: Stages,
+    /// The receiver's part.
+    trace: HandoffTrace,
 }
 
 struct Machine<'a> {
@@ -92,6 +95,7 @@ struct Machine<'a> {
     load: &'a LoadOptions,
     recorder: &'a Recorder,
     pool: AgentPool<'a>,
+    calibration_ms: f64,
 }
 
 /// Listens on the port of this machine's element of `addresses`.
@@ -118,6 +122,7 @@ pub(super) fn run_machine(
     }
 
     let tree = leaves.options.tree.build_tree()?;
+    let calibration_ms = measure_calibration_ms();
     let recorder = Recorder::new(load.clock);
     let agents = (0..leaves.options.agents).map(|index| Agent {
         index,
@@ -135,6 +140,7 @@ pub(super) fn run_machine(
         load,
         recorder: &recorder,
         pool: AgentPool::new(agents.collect()),
+        calibration_ms,
     };
     for &duration_ms in &leaves.clone_durations_ms {
         recorder.add_sample("clone_ms", recorder.start_time, duration_ms);
@@ -181,6 +187,7 @@ impl Machine<'_> {
         let has_finished = &AtomicBool::new(false);
         let own_address = ("127.0.0.1", listener.local_addr()?.port());
         thread::scope(|scope| {
+            scope.spawn(|| self.recorder.sample_machine("agent"));
             scope.spawn(|| sample_processes("daemon", Leaves::list_leaf_roots, ".weir/daemon.pid"));
             scope.spawn(|| {
                 sample_processes(
@@ -275,14 +282,25 @@ impl Machine<'_> {
         };
         let (mut latency_ms, mut git_status_ms) = (f64::INFINITY, 0.0);
         match result {
-            Ok(receipt) => {
-                stopwatch.finish_nested_stages("notification", receipt.stages);
+            Ok(Receipt { trace, .. }) => {
+                let mut phases = std::mem::take(&mut stopwatch.phases);
+                phases.extend(trace.phases);
+                stopwatch.finish_nested_stages("notification", trace.stages);
                 latency_ms = sum_stages(&stopwatch.stages);
-                for (stage, duration_ms) in stopwatch.stages {
-                    add_sample(&format!(".{stage}"), duration_ms);
+                for (stage, duration_ms) in &stopwatch.stages {
+                    add_sample(&format!(".{stage}"), *duration_ms);
                     if stage == GIT_STATUS_STAGE {
-                        git_status_ms = duration_ms;
+                        git_status_ms = *duration_ms;
                     }
+                }
+                if name == "handoff" {
+                    self.recorder.lock().traces.push(HandoffTrace {
+                        second: self.recorder.get_second(time),
+                        sender_index: self.leaves.options.machine_index,
+                        stages: stopwatch.stages,
+                        phases,
+                        ..trace
+                    });
                 }
             }
             Err(error) => {
@@ -341,9 +359,17 @@ impl Machine<'_> {
             |agent, random| {
                 stopwatch.finish_stage("receiver_queue");
                 let was_idle = std::mem::take(&mut agent.is_idle);
-                let send_receipt = |stages| {
+                let send_receipt = |stopwatch: Stopwatch| {
                     has_answered = true;
-                    send_message(stream, &Ok::<_, String>(Receipt { was_idle, stages }))
+                    let trace = HandoffTrace {
+                        receiver_index: self.leaves.options.machine_index,
+                        calibration_ms: self.calibration_ms,
+                        file_count: stopwatch.file_count,
+                        stages: stopwatch.stages,
+                        phases: stopwatch.phases,
+                        ..HandoffTrace::default()
+                    };
+                    send_message(stream, &Ok::<_, String>(Receipt { was_idle, trace }))
                 };
                 self.receive_handoff(agent, &handoff, stopwatch, send_receipt, random)
             },
@@ -365,12 +391,13 @@ impl Machine<'_> {
         agent: &mut Agent<'_>,
         handoff: &Handoff,
         mut stopwatch: Stopwatch,
-        send_receipt: impl FnOnce(Stages) -> Result<()>,
+        send_receipt: impl FnOnce(Stopwatch) -> Result<()>,
         random: &mut impl Rng,
     ) -> Result<()> {
         let mut replaced_root = None;
         if handoff.needs_new_sandbox {
-            replaced_root = Some(self.leaves.replace_tree(agent.index, handoff.id)?);
+            let replace_tree = || self.leaves.replace_tree(agent.index, handoff.id);
+            replaced_root = Some(NEW_TREES.count_operation(replace_tree)?);
             agent.client = self.leaves.create_client(agent.index);
             (agent.task, agent.has_failed) = (None, false);
             stopwatch.finish_stage("new_tree");
@@ -390,7 +417,7 @@ impl Machine<'_> {
             status = Some(read_git_status(&agent.client.root)?);
             stopwatch.finish_stage(GIT_STATUS_STAGE);
         }
-        send_receipt(stopwatch.stages)?;
+        send_receipt(stopwatch)?;
 
         let search_time = Instant::now() + SEARCH_DELAY;
         checkout.git = status

@@ -5,6 +5,7 @@
 
 mod ageing;
 mod agent;
+mod breakdown;
 mod checker;
 mod convergence;
 mod git_status;
@@ -12,6 +13,7 @@ mod history;
 mod leaves;
 mod local;
 mod machine;
+mod machine_usage;
 mod mainline;
 mod overload;
 mod peer;
@@ -136,6 +138,9 @@ pub(crate) enum Command {
         /// Keep only the samples of the 10 s after this Unix time, such as that of a fault
         #[arg(long)]
         window_start: Option<f64>,
+        /// The first seconds of the run, in which the trees fall behind main. They are checked, and not measured
+        #[arg(long, default_value_t = 0.0)]
+        warm_up: f64,
     },
 }
 
@@ -196,12 +201,14 @@ pub(crate) fn run(command: Command) -> Result<()> {
             record_files,
             tree,
             window_start,
-        } => print_report(
-            &client_config,
-            tree,
-            &read_records(&record_files)?,
-            window_start,
-        ),
+            warm_up,
+        } => {
+            let mut records = read_records(&record_files)?;
+            for record in &mut records {
+                record.discard_samples_before(warm_up);
+            }
+            print_report(&client_config, tree, &records, window_start)
+        }
     }
 }
 
@@ -221,7 +228,10 @@ fn push_tree(client_config: &Path, tree: TreeOptions) -> Result<()> {
 
 fn sample_hubs(pid_files: &[PathBuf], clock: Clock) -> MachineRecord {
     let recorder = Recorder::new(clock);
-    recorder.sample_processes("hub", || pid_files.to_vec());
+    std::thread::scope(|scope| {
+        scope.spawn(|| recorder.sample_machine("hub"));
+        recorder.sample_processes("hub", || pid_files.to_vec());
+    });
     recorder.finish()
 }
 

@@ -12,6 +12,7 @@ use weir_format::Id;
 use super::agent::Agent;
 use super::checker::hash_file;
 use super::git_status::{GitStatus, read_git_status, read_head_file};
+use super::machine_usage::SEARCHES;
 use super::record::{Checkout, GitView};
 use super::search::{parse_search_output, run_search};
 use super::stopwatch::Stopwatch;
@@ -80,7 +81,7 @@ impl Agent<'_> {
     /// Searches the checkout of `task` at `time`.
     pub(super) fn search_tree(&self, task: Task, time: Instant) -> Result<()> {
         std::thread::sleep(time.saturating_duration_since(Instant::now()));
-        let output = run_search(self.tree, &self.client.root);
+        let output = SEARCHES.count_operation(|| run_search(self.tree, &self.client.root));
         self.recorder.add_latency("search_ms", time, &output);
         let result = parse_search_output(&output?)?;
         self.recorder.lock().searches.push((task, result));

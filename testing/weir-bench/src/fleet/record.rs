@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir_format::Id;
 
+use super::breakdown::HandoffTrace;
 use super::git_status::GitStatus;
+use super::machine_usage::{COUNTER_NAMES, MachineUsage};
 use super::search::SearchResult;
 use super::stopwatch::list_timings;
 use super::task::Task;
@@ -52,6 +54,8 @@ pub(super) struct MachineRecord {
     start_time: f64,
     /// For each measure, its samples: the scheduled second of the run, and the value, or `None` for a failure.
     samples: BTreeMap<String, Vec<(f32, Option<f32>)>>,
+    /// Those of the samples `handoff_ms`.
+    pub(super) traces: Vec<HandoffTrace>,
     pub(super) checkouts: Vec<Checkout>,
     /// The source and the landing of each acknowledged request.
     pub(super) landings: Vec<(Id, Id)>,
@@ -74,6 +78,16 @@ impl MachineRecord {
                 *second >= 0.0
             });
         }
+        self.traces.retain_mut(|trace| {
+            trace.second -= seconds as f32;
+            trace.second >= 0.0
+        });
+    }
+
+    /// Whether `second` of the run is within the 10 s after `window_start`, if that is given.
+    pub(super) fn is_in_window(&self, second: f32, window_start: Option<f64>) -> bool {
+        let time = self.start_time + f64::from(second);
+        window_start.is_none_or(|start| (start..start + 10.0).contains(&time))
     }
 }
 
@@ -128,12 +142,18 @@ impl Recorder {
         self.record.into_inner()
     }
 
+    /// Returns the second of the run at `time`.
+    pub(super) fn get_second(&self, time: Instant) -> f32 {
+        time.saturating_duration_since(self.start_time)
+            .as_secs_f32()
+    }
+
     /// Adds a sample of something that was scheduled at `time`. An infinite `value` is a failure.
     pub(super) fn add_sample(&self, name: &str, time: Instant, value: f64) {
-        let second = time
-            .saturating_duration_since(self.start_time)
-            .as_secs_f32();
-        let sample = (second, value.is_finite().then_some(value as f32));
+        let sample = (
+            self.get_second(time),
+            value.is_finite().then_some(value as f32),
+        );
         self.lock()
             .samples
             .entry(name.to_owned())
@@ -170,14 +190,34 @@ impl Recorder {
         }
     }
 
+    /// Samples the counters of the whole machine until the run ends, as `KIND_machine.COUNTER_per_second`.
+    pub(super) fn sample_machine(&self, kind: &str) {
+        let interval = PROCESS_SAMPLE_INTERVAL.min(self.duration);
+        let mut previous_usage = None;
+        for time in self.wait_for_sample_times(interval) {
+            let usage = MachineUsage::read().ok();
+            if let Some((end, start)) = usage.zip(std::mem::replace(&mut previous_usage, usage)) {
+                for (name, value) in COUNTER_NAMES.into_iter().zip(end.subtract(start).0) {
+                    let name = format!("{kind}_machine.{name}_per_second");
+                    self.add_sample(&name, time - interval, value / interval.as_secs_f64());
+                }
+            }
+        }
+    }
+
+    /// Yields the start of the run and each later multiple of `interval` within it, once that time has come.
+    fn wait_for_sample_times(&self, interval: Duration) -> impl Iterator<Item = Instant> {
+        std::iter::successors(Some(self.start_time), move |time| Some(*time + interval))
+            .take_while(|time| *time <= self.start_time + self.duration)
+            .inspect(|time| std::thread::sleep(time.saturating_duration_since(Instant::now())))
+    }
+
     /// Samples the CPU and memory of the processes in `list_pid_files` until the run ends. One that is down has no
     /// sample.
     pub(super) fn sample_processes(&self, kind: &str, list_pid_files: impl Fn() -> Vec<PathBuf>) {
         let interval = PROCESS_SAMPLE_INTERVAL.min(self.duration);
         let mut cpu_times = BTreeMap::new();
-        let mut time = self.start_time;
-        while time <= self.start_time + self.duration {
-            std::thread::sleep(time.saturating_duration_since(Instant::now()));
+        for time in self.wait_for_sample_times(interval) {
             for path in &list_pid_files() {
                 let cpu_time = cpu_times.entry(path.clone()).or_default();
                 let previous = std::mem::replace(cpu_time, read_cpu_time(path).ok());
@@ -208,7 +248,6 @@ impl Recorder {
                     }
                 }
             }
-            time += interval;
         }
     }
 }
@@ -223,8 +262,7 @@ pub(super) fn group_samples(
     for record in records {
         for (name, values) in &record.samples {
             for &(second, value) in values {
-                let time = record.start_time + f64::from(second);
-                if window_start.is_none_or(|start| (start..start + 10.0).contains(&time)) {
+                if record.is_in_window(second, window_start) {
                     let intervals = samples.entry(name).or_default();
                     let index = (f64::from(second) / interval_seconds) as usize;
                     intervals.resize(intervals.len().max(index + 1), Vec::new());

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
+use super::breakdown::{Breakdown, build_breakdown};
 use super::record::{MachineRecord, group_samples};
 use crate::statistics::{Summary, summarize_samples};
 
@@ -36,6 +37,7 @@ pub(super) struct Report {
     violation_count: usize,
     violations: Vec<String>,
     measures: BTreeMap<String, Measure>,
+    breakdown: Breakdown,
 }
 
 #[derive(Serialize)]
@@ -75,6 +77,10 @@ pub(super) fn build_report(
         .map(|(name, minutes)| (name.clone(), Measure::from_minutes(minutes)));
     let failures = records.iter().flat_map(|record| &record.failures);
     let checkouts = records.iter().flat_map(|record| &record.checkouts);
+    let traces = records.iter().flat_map(|record| {
+        let traces = record.traces.iter();
+        traces.filter(move |trace| record.is_in_window(trace.second, window_start))
+    });
     Report {
         landing_count: records.iter().map(|record| record.landings.len()).sum(),
         conflict_count: records.iter().map(|record| record.conflicts.len()).sum(),
@@ -86,6 +92,7 @@ pub(super) fn build_report(
         violation_count: violations.len(),
         violations: violations.iter().take(MAX_EXAMPLE_COUNT).cloned().collect(),
         measures: measures.collect(),
+        breakdown: build_breakdown(traces.collect()),
     }
 }
 

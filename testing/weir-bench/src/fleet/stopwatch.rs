@@ -2,18 +2,33 @@
 
 use std::time::Instant;
 
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::machine_usage::MachineUsage;
 use crate::statistics::to_milliseconds;
 
 /// The milliseconds of each stage, in the order of their first occurrences.
 pub(super) type Stages = Vec<(String, f64)>;
 
+/// One step that the load generator takes, such as a whole request. The daemon divides it into stages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Phase {
+    pub(super) name: String,
+    pub(super) duration_ms: f64,
+    /// `None` if the kernel lacks a counter.
+    pub(super) usage: Option<MachineUsage>,
+}
+
 pub(super) struct Stopwatch {
     /// The scheduled start, advanced by the intervals that were skipped.
     pub(super) start_time: Instant,
     stage_start_time: Instant,
+    stage_start_usage: Option<MachineUsage>,
     pub(super) stages: Stages,
+    pub(super) phases: Vec<Phase>,
+    /// The files that the last checkout changed.
+    pub(super) file_count: f64,
 }
 
 impl Stopwatch {
@@ -21,7 +36,10 @@ impl Stopwatch {
         Self {
             start_time,
             stage_start_time: start_time,
+            stage_start_usage: MachineUsage::read().ok(),
             stages: Vec::new(),
+            phases: Vec::new(),
+            file_count: 0.0,
         }
     }
 
@@ -29,6 +47,7 @@ impl Stopwatch {
     pub(super) fn skip_interval(&mut self) {
         let now = Instant::now();
         self.start_time += now - std::mem::replace(&mut self.stage_start_time, now);
+        self.stage_start_usage = MachineUsage::read().ok();
     }
 
     /// Adds the time since the last stage to the stage `name`.
@@ -41,6 +60,15 @@ impl Stopwatch {
         let now = Instant::now();
         let duration = now.saturating_duration_since(self.stage_start_time);
         self.stage_start_time += duration;
+        let end_usage = MachineUsage::read().ok();
+        let start_usage = std::mem::replace(&mut self.stage_start_usage, end_usage);
+        self.phases.push(Phase {
+            name: remainder_name.trim_end_matches(".other").to_owned(),
+            duration_ms: to_milliseconds(duration),
+            usage: end_usage
+                .zip(start_usage)
+                .map(|(end, start)| end.subtract(start)),
+        });
         let remainder_ms = to_milliseconds(duration) - sum_stages(&nested_stages);
         for (name, duration_ms) in nested_stages
             .into_iter()
@@ -65,6 +93,7 @@ impl Stopwatch {
         // The `tree_*` stages divide `write`.
         let stages = list_timings("checkout", result, |name| name != "write");
         self.finish_nested_stages("checkout.other", stages);
+        self.file_count = result["changed_file_count"].as_f64().unwrap_or(0.0);
     }
 }
 
