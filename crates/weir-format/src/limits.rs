@@ -126,6 +126,8 @@ pub const MAX_IGNORE_FILE_BYTES: usize = 16 << 20;
 pub const MAX_COMMAND_FRAME_BYTES: usize = 8 << 20;
 /// The connections of one sandboxed tree to its daemon. Each takes a thread; a further one gets a retryable error.
 pub const MAX_SANDBOX_CONNECTION_COUNT: usize = 32;
+/// The memory that the daemon uses for what the running commands of one sandboxed tree read from its `.git`.
+pub const MAX_SANDBOX_GIT_MEMORY_BYTES: u64 = 1 << 30;
 /// The most content that `cat --json` or `diff --json` puts in its document. Without `--json` they stream.
 pub const MAX_JSON_CONTENT_BYTES: usize = 64 << 20;
 /// The largest file whose content `diff` prints. For a larger one it says only that the sides differ.

@@ -11,9 +11,8 @@ use std::time::{Duration, Instant};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use weir_os::files::{allow_absence, sync_directory};
 
-use crate::files::{
-    Files, PRIVATE_DIRECTORY, StagedFile, delete_file, link_or_copy_file, open_regular_file,
-};
+use crate::files::{Files, PRIVATE_DIRECTORY, StagedFile, delete_file, link_or_copy_file};
+use crate::input::open_regular_file;
 
 /// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
 /// Once the tree has moved, it has the text of the next `HEAD`, with which weir-worktree evaluates `includeIf`.

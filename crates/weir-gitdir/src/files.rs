@@ -2,10 +2,12 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use weir_os::files::{allow_absence, start_writeback};
+
+use crate::input::{open_regular_file, read_file};
 
 /// The subdirectory with weir's own files, which git ignores.
 pub(crate) const PRIVATE_DIRECTORY: &str = "weir";
@@ -47,7 +49,7 @@ impl Files {
     }
 
     pub(crate) fn read_file(&self, name: impl AsRef<Path>) -> io::Result<Option<Vec<u8>>> {
-        allow_absence(fs::read(self.join(name)))
+        allow_absence(read_file(&self.join(name)))
     }
 
     /// Creates the directory `name` unless it exists. Its parent must exist.
@@ -106,21 +108,6 @@ impl Files {
     }
 }
 
-/// Opens a file for reading. A sandbox can put a FIFO there, on which a plain `open` would block.
-pub(crate) fn open_regular_file(path: &Path) -> io::Result<File> {
-    let file = File::options()
-        .read(true)
-        .custom_flags(libc::O_NONBLOCK)
-        .open(path)?;
-    match file.metadata()?.file_type() {
-        kind if kind.is_file() || kind.is_dir() => Ok(file),
-        _ => Err(io::Error::other(format!(
-            "{} is not a regular file",
-            path.display()
-        ))),
-    }
-}
-
 /// Deletes the file at `path`, if there is one.
 pub(crate) fn delete_file(path: &Path) -> io::Result<()> {
     match allow_absence(fs::remove_file(path)) {
@@ -135,8 +122,16 @@ pub(crate) fn link_or_copy_file(source: &Path, destination: &Path) -> io::Result
     if fs::hard_link(source, destination).is_ok() {
         return Ok(());
     }
-    fs::copy(source, destination)?;
-    let copy = File::open(destination)?;
+    let copy = copy_file(source, destination)?;
     copy.set_modified(source.metadata()?.modified()?)?;
     copy.sync_data()
+}
+
+/// Copies the content and the permissions of `source` to the new file `destination`, and returns that.
+pub(crate) fn copy_file(source: &Path, destination: &Path) -> io::Result<File> {
+    let mut source = open_regular_file(source)?;
+    delete_file(destination)?;
+    let mut copy = File::create_new(destination)?;
+    copy.set_permissions(source.metadata()?.permissions())?;
+    io::copy(&mut source, &mut copy).map(|_| copy)
 }

@@ -1,27 +1,28 @@
 //! Walks git's commits, the user's own included.
 
-use std::cell::OnceCell;
+use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 
 use bstr::BStr;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
-use gix_object::{CommitRef, Find, Kind};
+use gix_object::{CommitRef, Kind};
 use weir_git::{DIRECTORY_HEADER, MANIFEST_HEADER};
 
 use crate::HASH_KIND;
+use crate::database::ObjectDatabase;
 use crate::error::convert_error;
 use crate::files::Files;
+use crate::input::charge_memory;
 use crate::record::{Ancestry, CommitRecord, Record};
-use crate::tree::GitFile;
+use crate::tree::{GitFile, check_directory_depth};
 
 pub(crate) struct CommitGraph<'a> {
-    object_directory: PathBuf,
-    /// Opening it reads every pack's index, and most commands read no object.
-    database: OnceCell<gix_odb::Handle>,
+    files: Files,
+    /// Most commands read no object.
+    database: RefCell<Option<ObjectDatabase>>,
     records: HashMap<ObjectId, &'a CommitRecord>,
     grafts: HashMap<ObjectId, ObjectId>,
 }
@@ -29,19 +30,22 @@ pub(crate) struct CommitGraph<'a> {
 impl<'a> CommitGraph<'a> {
     pub(crate) fn open(files: &Files, record: &'a Record) -> io::Result<Self> {
         Ok(Self {
-            object_directory: files.join("objects"),
-            database: OnceCell::new(),
+            files: files.clone(),
+            database: RefCell::default(),
             records: record.index_commits(),
             grafts: record.grafts.iter().map(|&ids| ids.into()).collect(),
         })
     }
 
-    fn get_database(&self) -> io::Result<&gix_odb::Handle> {
-        if let Some(database) = self.database.get() {
-            return Ok(database);
-        }
-        let database = gix_odb::at(&self.object_directory, HASH_KIND)?;
-        Ok(self.database.get_or_init(|| database))
+    fn get_database(&self) -> io::Result<RefMut<'_, ObjectDatabase>> {
+        let mut database = self.database.borrow_mut();
+        let open = (database.take()).map_or_else(|| ObjectDatabase::open(&self.files), Ok)?;
+        Ok(RefMut::map(database, |database| database.insert(open)))
+    }
+
+    /// Returns the object `id`, or its graft.
+    fn find_object(&self, id: ObjectId) -> io::Result<Option<(Kind, Vec<u8>)>> {
+        (self.get_database()?).read_object(*self.grafts.get(&id).unwrap_or(&id))
     }
 
     /// Returns the commit `id`, if weir wrote it.
@@ -60,21 +64,15 @@ impl<'a> CommitGraph<'a> {
         start_ids: &[ObjectId],
     ) -> io::Result<(Vec<&'a CommitRecord>, HashSet<ObjectId>)> {
         let mut stack = Vec::from_iter(start_ids.iter().rev().copied());
-        let (mut bases, mut seen_ids, mut buffer) = (Vec::new(), HashSet::default(), Vec::new());
+        let (mut bases, mut seen_ids) = (Vec::new(), HashSet::default());
         while let Some(id) = stack.pop() {
             if !seen_ids.insert(id) {
                 continue;
             }
             if let Some(&record) = self.records.get(&id) {
                 bases.push(record);
-            } else if let Some(object) = self
-                .get_database()?
-                .try_find(self.grafts.get(&id).unwrap_or(&id), &mut buffer)
-                .map_err(convert_error)?
-                && object.kind == Kind::Commit
-            {
-                let commit =
-                    CommitRef::from_bytes(object.data, HASH_KIND).map_err(convert_error)?;
+            } else if let Some((Kind::Commit, object)) = self.find_object(id)? {
+                let commit = CommitRef::from_bytes(&object, HASH_KIND).map_err(convert_error)?;
                 stack.extend(Vec::from_iter(commit.parents()).into_iter().rev());
                 // An amended fork point has that one's files, and not only those of its parents.
                 if let Some(manifest_id) = commit.extra_headers().find(MANIFEST_HEADER) {
@@ -118,20 +116,15 @@ impl<'a> CommitGraph<'a> {
 
     /// Returns the content of the object `id`, or of its graft, if it is present.
     pub(crate) fn read_object(&self, id: ObjectId) -> io::Result<Option<Vec<u8>>> {
-        let mut buffer = Vec::new();
-        let object = self
-            .get_database()?
-            .try_find(self.grafts.get(&id).unwrap_or(&id), &mut buffer);
-        Ok(object
-            .map_err(convert_error)?
-            .map(|object| object.data.to_vec()))
+        Ok(self.find_object(id)?.map(|(_, object)| object))
     }
 
     /// Whether the object `id` itself is present, or may be.
     pub(crate) fn contains(&self, id: ObjectId) -> bool {
-        (self.get_database()).map_or(true, |database| {
-            gix_object::Exists::exists(database, &id).unwrap_or(true)
-        })
+        (self
+            .get_database()
+            .and_then(|mut database| database.contains(id)))
+        .unwrap_or(true)
     }
 
     pub(crate) fn require_object(&self, id: ObjectId) -> io::Result<Vec<u8>> {
@@ -170,9 +163,9 @@ impl<'a> CommitGraph<'a> {
         prefix: &[u8],
     ) -> io::Result<[BTreeMap<Vec<u8>, GitFile>; 2]> {
         let mut lists = [Vec::new(), Vec::new()];
-        self.visit_changed_entries([None, id], |path, [_, file]| {
+        self.visit_entries_below(prefix, [None, id], |path, [_, file]| {
             if let Some(file) = file {
-                lists[usize::from(file.mode == Mode::COMMIT)].push(([prefix, path].concat(), file));
+                lists[usize::from(file.mode == Mode::COMMIT)].push((path.to_vec(), file));
             }
             true
         })?;
@@ -196,10 +189,20 @@ impl<'a> CommitGraph<'a> {
     pub(crate) fn visit_changed_entries(
         &self,
         trees: [Option<ObjectId>; 2],
+        visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
+    ) -> io::Result<bool> {
+        self.visit_entries_below(b"", trees, visit)
+    }
+
+    fn visit_entries_below(
+        &self,
+        prefix: &[u8],
+        trees: [Option<ObjectId>; 2],
         mut visit: impl FnMut(&[u8], [Option<GitFile>; 2]) -> bool,
     ) -> io::Result<bool> {
-        let mut stack = vec![(Vec::new(), trees)];
+        let mut stack = vec![(prefix.to_vec(), trees)];
         while let Some((prefix, trees)) = stack.pop() {
+            check_directory_depth(prefix.len())?;
             // A directory's name ends in a slash.
             let mut entries: BTreeMap<Vec<u8>, [Option<GitFile>; 2]> = BTreeMap::new();
             for (side, id) in trees.into_iter().enumerate() {
@@ -212,6 +215,8 @@ impl<'a> CommitGraph<'a> {
                     let entry = entry.map_err(convert_error)?;
                     let suffix = &b"/"[..usize::from(entry.mode.is_tree())];
                     let (mode, id) = (Mode::from(entry.mode), entry.oid.to_owned());
+                    // A tree can name one subtree many times.
+                    charge_memory((prefix.len() + size_of::<GitFile>()) as u64)?;
                     let path = [&prefix[..], entry.filename, suffix].concat();
                     entries.entry(path).or_default()[side] = Some(GitFile { mode, id });
                 }
@@ -305,23 +310,19 @@ impl<'a> CommitGraph<'a> {
         follows_trees: bool,
         is_known: impl Fn(ObjectId) -> bool,
     ) -> io::Result<(HashSet<ObjectId>, HashSet<ObjectId>)> {
-        let (mut stack, mut reachable_ids, mut buffer) = (root_ids, HashSet::default(), Vec::new());
+        let (mut stack, mut reachable_ids) = (root_ids, HashSet::default());
         let mut file_ids = HashSet::default();
         while let Some(id) = stack.pop() {
             if is_known(id) || !reachable_ids.insert(id) {
                 continue;
             }
-            let Some(object) = self
-                .get_database()?
-                .try_find(&id, &mut buffer)
-                .map_err(convert_error)?
-            else {
+            let Some((kind, object)) = self.get_database()?.read_object(id)? else {
                 continue;
             };
-            match object.kind {
+            match kind {
                 Kind::Blob => {}
                 Kind::Tree => {
-                    for entry in gix_object::TreeRefIter::from_bytes(object.data, HASH_KIND) {
+                    for entry in gix_object::TreeRefIter::from_bytes(&object, HASH_KIND) {
                         let entry = entry.map_err(convert_error)?;
                         if entry.mode.is_tree() {
                             stack.push(entry.oid.to_owned());
@@ -332,13 +333,13 @@ impl<'a> CommitGraph<'a> {
                 }
                 // The iterators stop before the identities, which an imported commit may have malformed.
                 Kind::Commit => {
-                    let mut tokens = gix_object::CommitRefIter::from_bytes(object.data, HASH_KIND);
+                    let mut tokens = gix_object::CommitRefIter::from_bytes(&object, HASH_KIND);
                     let tree_id = tokens.tree_id().map_err(convert_error)?;
                     stack.extend(follows_trees.then_some(tree_id));
                     stack.extend(tokens.parent_ids());
                 }
                 Kind::Tag => {
-                    let tokens = gix_object::TagRefIter::from_bytes(object.data, HASH_KIND);
+                    let tokens = gix_object::TagRefIter::from_bytes(&object, HASH_KIND);
                     stack.push(tokens.target_id().map_err(convert_error)?);
                 }
             }

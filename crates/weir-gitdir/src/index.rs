@@ -2,6 +2,8 @@
 //!
 //! weir writes version 2, which every library reads, or version 3 if an entry has extended flags.
 
+mod conversion;
+
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -15,8 +17,8 @@ use sha1::{Digest, Sha1};
 use weir_os::threads::run_concurrently;
 
 use crate::buffer::Buffer;
-use crate::files::open_regular_file;
 use crate::graph::CommitGraph;
+use crate::input::{add_path, charge_memory, open_regular_file};
 use crate::tree::GitFile;
 use crate::{Error, HASH_KIND, Result};
 
@@ -62,6 +64,18 @@ pub(crate) struct Replacement<'a> {
 
 fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
+}
+
+fn read_content(path: &Path) -> Result<Buffer> {
+    let file = open_regular_file(path)?;
+    let length = file.metadata()?.len();
+    if length > MAX_INDEX_BYTES {
+        let message = format!("its {length} bytes exceed the limit of {MAX_INDEX_BYTES}");
+        return Err(Error::UnreadableIndex(message));
+    }
+    // An update also builds the next index.
+    charge_memory(2 * length).map_err(|error| add_path(&error, path))?;
+    Ok(Buffer::read_file(&file, length as usize)?)
 }
 
 impl<'a> Entry<'a> {
@@ -181,13 +195,7 @@ impl Index {
         graph: &CommitGraph<'_>,
         verifies_checksum: bool,
     ) -> Result<Option<Self>> {
-        let file = open_regular_file(path)?;
-        let length = file.metadata()?.len();
-        if length > MAX_INDEX_BYTES {
-            let message = format!("its {length} bytes exceed the limit of {MAX_INDEX_BYTES}");
-            return Err(Error::UnreadableIndex(message));
-        }
-        let mut content = Buffer::read_file(&file, length as usize)?;
+        let mut content = read_content(path)?;
         if let [b'D', b'I', b'R', b'C', 0, 0, 0, 2 | 3, ..] = content[..] {
             let (body, checksum) = content.split_at(content.len().saturating_sub(CHECKSUM_BYTES));
             // The checksum is zero with `index.skipHash`.
@@ -200,42 +208,11 @@ impl Index {
             let length = body.len();
             content.truncate(length);
             match Self::parse(content) {
-                Some(index)
-                    if [b"link", b"sdir"]
-                        .iter()
-                        .any(|name| index.get_extension(name).is_some()) => {}
+                Some(index) if index.is_split_or_sparse() => {}
                 index => return Ok(index),
             }
         }
         Self::convert(path, graph).map(Some)
-    }
-
-    /// Converts an index that has version 4, or is split or sparse.
-    fn convert(path: &Path, graph: &CommitGraph<'_>) -> Result<Self> {
-        let source = gix_index::File::at(path, HASH_KIND, true, Default::default())
-            .map_err(|error| Error::UnreadableIndex(error.to_string()))?;
-        let mut rows = Vec::new();
-        for entry in source.entries() {
-            let (path, mode, id) = (entry.path(&source), entry.mode, entry.id);
-            // A sparse index has one entry for a whole directory.
-            if mode == Mode::DIR {
-                let files = graph
-                    .list_files_and_submodules(Some(id), path)?
-                    .into_iter()
-                    .flatten();
-                rows.extend(files.map(|(path, file)| (path, file, entry)));
-            } else {
-                rows.push((path.to_vec(), GitFile { mode, id }, entry));
-            }
-        }
-        rows.sort_by(|left, right| left.0.cmp(&right.0));
-        let replacements = Vec::from_iter(rows.iter().map(|(path, file, entry)| Replacement {
-            path,
-            file: Some(*file),
-            flags: entry.flags,
-            stat: entry.stat,
-        }));
-        Ok(Self::with_capacity(0)?.splice(&replacements)?)
     }
 
     fn parse(content: Buffer) -> Option<Self> {

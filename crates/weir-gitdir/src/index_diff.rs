@@ -12,6 +12,7 @@ use gix_index::entry::{Flags, Mode};
 use crate::HASH_KIND;
 use crate::graph::CommitGraph;
 use crate::index::Index;
+use crate::input::charge_memory;
 use crate::tree::{GitFile, check_directory_depth, parse_tree};
 
 pub(crate) const TREE_EXTENSION: [u8; 4] = *b"TREE";
@@ -82,6 +83,21 @@ fn parse_cached_trees(data: &[u8]) -> Option<Vec<CachedTree<'_>>> {
     }
 }
 
+/// Returns the directories of the `TREE` extension `data`, or none if it is damaged.
+fn load_cached_trees(data: &[u8]) -> io::Result<Vec<CachedTree<'_>>> {
+    // The shortest encoding of a directory has four bytes.
+    charge_memory((data.len() / 4 * size_of::<CachedTree<'_>>()) as u64)?;
+    Ok(parse_cached_trees(data).unwrap_or_default())
+}
+
+/// Returns the trees that the `TREE` extension of `index` names.
+pub(crate) fn list_cached_tree_ids(index: &Index) -> io::Result<Vec<ObjectId>> {
+    let trees = load_cached_trees(index.get_extension(&TREE_EXTENSION).unwrap_or_default())?;
+    Ok(Vec::from_iter(
+        trees.iter().filter_map(|tree| Some(tree.summary?.0)),
+    ))
+}
+
 type TreeReader<'a> = dyn FnMut(ObjectId) -> io::Result<Rc<Vec<u8>>> + 'a;
 
 struct Walker<'a, 'b> {
@@ -133,7 +149,10 @@ impl Walker<'_, '_> {
 
         let (prefix_length, header_offset) = (self.path.len(), self.diff.tree_extension.len());
         let (mut file_count, mut directory_count) = (0, 0);
-        for (name, file) in parse_tree(&(self.read_tree)(id)?)? {
+        let object = (self.read_tree)(id)?;
+        let entries = parse_tree(&object)?;
+        charge_memory((entries.len() * (prefix_length + size_of::<GitFile>())) as u64)?;
+        for (name, file) in entries {
             self.path.extend(name);
             if file.mode == Mode::DIR {
                 self.path.push(b'/');
@@ -195,7 +214,7 @@ impl<'a> IndexDiff<'a> {
         mut read_tree: impl FnMut(ObjectId) -> io::Result<Rc<Vec<u8>>>,
     ) -> io::Result<Self> {
         let cached_data = index.get_extension(&TREE_EXTENSION).unwrap_or_default();
-        let cached_trees = parse_cached_trees(cached_data).unwrap_or_default();
+        let cached_trees = load_cached_trees(cached_data)?;
         let mut walker = Walker {
             diff: Self::create_empty(index),
             read_tree: &mut read_tree,

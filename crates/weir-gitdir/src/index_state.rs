@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, escape_path, unescape_path};
 use weir_os::files::allow_absence;
 
-use crate::files::{Files, open_regular_file};
+use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::index::{Entry, Index};
 use crate::index_diff::IndexDiff;
+use crate::input::open_regular_file;
 use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -20,6 +19,7 @@ use crate::conflicts::list_conflict_stages;
 use crate::files::Files;
 use crate::index::{Index, Replacement};
 use crate::index_diff::{IndexDiff, TREE_EXTENSION};
+use crate::input::open_regular_file;
 use crate::monitor::add_monitor_extensions;
 use crate::objects::{ObjectCache, choose_thread_count};
 use crate::resets::hash_file;
@@ -195,7 +195,7 @@ fn read_stats(
 ) -> io::Result<Vec<Stat>> {
     let mounted_stats =
         (target.read_mounted_stats)(&Vec::from_iter(files.iter().map(|&(path, _)| path)));
-    let root = File::open(target.tree_root)?;
+    let root = open_regular_file(target.tree_root)?;
     let get_mounted_stat = |index: usize| *mounted_stats.get(index)?;
     let read_path_stat = |path: &[u8]| {
         let stat = statat(&root, path, AtFlags::SYMLINK_NOFOLLOW);

@@ -6,11 +6,13 @@
 //! [`GitDirectory::update`].
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 mod barrier;
 mod buffer;
 mod commits;
 mod conflicts;
+mod database;
 mod directory;
 mod error;
 mod files;
@@ -20,6 +22,7 @@ mod index;
 mod index_diff;
 mod index_state;
 mod index_update;
+mod input;
 mod links;
 mod migration;
 mod monitor;
@@ -55,6 +58,7 @@ pub use self::buffer::release_idle_buffers;
 pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
+pub use self::input::{ReadBudget, ReadScope};
 pub use self::monitor::MonitorSnapshot;
 pub use self::plan::{is_fork_point, is_landed};
 pub use self::prune::PackMaintenance;

@@ -4,8 +4,8 @@
 //! Each of weir's commits is written again, and git's files get its new id. Private commits keep their ids: a graft,
 //! which is a replacement with the new parents, takes the old commits out of git's view.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use bstr::ByteSlice;
 use foldhash::{HashMap, HashSet};
@@ -19,6 +19,7 @@ use crate::commits::CommitWriter;
 use crate::error::convert_error;
 use crate::files::Files;
 use crate::graph::CommitGraph;
+use crate::input::read_file;
 use crate::objects::ObjectCache;
 use crate::prune::{iterate_hexadecimal_ids, list_state_files};
 use crate::record::{Ancestry, CommitRecord, RECORD_VERSION, Record};
@@ -270,7 +271,7 @@ pub(crate) fn replace_migrated_ids(
         paths.push(barrier.locate_previous(file)?);
     }
     for path in paths {
-        let text = allow_absence(fs::read(&path))?.unwrap_or_default();
+        let text = allow_absence(read_file(&path))?.unwrap_or_default();
         // An index has a checksum, and is the only state with a NUL.
         if !text.contains(&0)
             && let new_text = replace_ids(&text, &new_ids)

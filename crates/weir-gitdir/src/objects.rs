@@ -15,8 +15,9 @@ use weir_os::threads::{ThreadCount, get_core_count};
 
 use crate::error::convert_error;
 use crate::files::Files;
+use crate::input::open_regular_file;
 use crate::pack::{
-    PACK_DIRECTORY, Pack, PackIndex, PackWriter, decode_entry, encode_stored_entry, write_contents,
+    PACK_DIRECTORY, Pack, PackIndex, PackWriter, encode_stored_entry, read_entry, write_contents,
 };
 use crate::pack_set::{PackSet, create_pack_directories, list_pack_directories, locate_packs};
 use crate::shared::{MIN_PACK_BLOB_COUNT, SharedPacks, SharedState};
@@ -134,9 +135,9 @@ impl<'a> ObjectCache<'a> {
                     .map_err(convert_error)?;
                 let file = match file {
                     Some(file) => file,
-                    None => file.insert(File::open(pack.path.with_extension("pack"))?),
+                    None => file.insert(open_regular_file(&pack.path.with_extension("pack"))?),
                 };
-                return decode_entry(file, pack.byte_count, offset);
+                return Ok(read_entry(file, pack.byte_count, offset)?.1);
             }
         }
         Err(io::Error::other(format!("the git object {id} is missing")))
@@ -271,7 +272,7 @@ impl<'a> ObjectCache<'a> {
         let path = list_pack_directories(self.files)
             .pop()
             .expect("there is a directory");
-        let (directory, shared) = (File::open(&path)?.into(), self.shared_packs.clone());
+        let (directory, shared) = (open_regular_file(&path)?.into(), self.shared_packs.clone());
         match self.files.alternate_path {
             // No sandbox can change a part of that path.
             Some(_) => run_unconfined(move || shared.link_packs(&names, directory, &path)),

@@ -19,11 +19,14 @@ use gix_hash::ObjectId;
 use weir_os::files::allow_absence;
 
 pub(crate) use self::blob_map::BlobMap;
-pub(crate) use self::encoding::{decode_entry, encode_blob, encode_stored_entry};
+pub(crate) use self::encoding::{
+    apply_delta, encode_blob, encode_stored_entry, inflate_stream, read_entry,
+};
 pub(crate) use self::writer::{PackWriter, write_contents};
 use crate::HASH_KIND;
 use crate::error::convert_error;
 use crate::files::delete_file;
+use crate::input::{open_regular_file, read_file};
 
 pub(crate) const PACK_DIRECTORY: &str = "objects/pack";
 /// In the order of creation. A pack exists, for git and for weir, once its index does.
@@ -84,7 +87,7 @@ impl Pack {
 
     /// Returns `None` unless weir wrote the pack at `path`.
     pub(crate) fn open(path: PathBuf) -> io::Result<Option<Self>> {
-        let Some(blobs) = BlobMap::decode(&fs::read(path.with_extension("keep"))?) else {
+        let Some(blobs) = BlobMap::decode(&read_file(&path.with_extension("keep"))?) else {
             return Ok(None);
         };
         Ok(Some(Self {
@@ -101,7 +104,7 @@ impl Pack {
 
     pub(crate) fn read_index(path: &Path) -> io::Result<PackIndex> {
         let path = path.with_extension("idx");
-        PackIndex::from_data(fs::read(&path)?, path, HASH_KIND).map_err(convert_error)
+        PackIndex::from_data(read_file(&path)?, path, HASH_KIND).map_err(convert_error)
     }
 
     /// Returns the entries in the order of their offsets.
@@ -147,7 +150,7 @@ impl Pack {
     pub(crate) fn sync(path: &Path) -> io::Result<()> {
         if !Self::is_synced(path)? {
             for extension in ["keep", "idx", "pack"] {
-                let file = File::open(path.with_extension(extension))?;
+                let file = open_regular_file(&path.with_extension(extension))?;
                 file.sync_data()?;
                 let metadata = file.metadata()?;
                 file.set_permissions(Permissions::from_mode(metadata.mode() & 0o444))?;
@@ -164,7 +167,7 @@ impl Pack {
         if Self::is_synced(path)?
             || has_valid_checksum(&path.with_extension("idx"))?
                 && has_valid_checksum(&path.with_extension("pack"))?
-                && BlobMap::is_intact(&fs::read(path.with_extension("keep"))?)
+                && BlobMap::is_intact(&read_file(&path.with_extension("keep"))?)
         {
             return Ok(false);
         }
@@ -190,7 +193,7 @@ fn hash_prefix(file: &File, byte_count: u64) -> io::Result<ObjectId> {
 }
 
 fn has_valid_checksum(path: &Path) -> io::Result<bool> {
-    let (file, mut checksum) = (File::open(path)?, HASH_KIND.null());
+    let (file, mut checksum) = (open_regular_file(path)?, HASH_KIND.null());
     let Some(offset) = (file.metadata()?.len()).checked_sub(HASH_KIND.len_in_bytes() as u64) else {
         return Ok(false);
     };

@@ -4,7 +4,7 @@
 //! A later command deletes the [`ObsoletePacks`], since `git fsck` and `git gc` fail if a pack disappears while they run.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +17,9 @@ use crate::HASH_KIND;
 use crate::error::convert_error;
 use crate::files::{Files, PRIVATE_DIRECTORY, delete_file};
 use crate::graph::CommitGraph;
+use crate::index::Index;
+use crate::index_diff::list_cached_tree_ids;
+use crate::input::{open_regular_file, read_file};
 use crate::pack::{PACK_DIRECTORY, Pack, PackWriter};
 use crate::pack_set::{PackSet, list_pack_directories, locate_packs};
 use crate::record::Record;
@@ -47,7 +50,7 @@ pub(crate) fn find_used_commits(
     let mut root_ids = Vec::from_iter(iterate_hexadecimal_ids(root_text));
     for path in &list_state_files(files)? {
         if !is_index(files, path)
-            && let Some(mut text) = allow_absence(fs::read(path))?
+            && let Some(mut text) = allow_absence(read_file(path))?
         {
             if path.starts_with(files.join("logs")) && *path != files.join("logs/refs/stash") {
                 text = truncate_reflog(files, path, text)?;
@@ -82,11 +85,12 @@ pub(crate) fn iterate_hexadecimal_ids(text: &[u8]) -> impl Iterator<Item = Objec
 }
 
 fn truncate_reflog(files: &Files, path: &Path, text: Vec<u8>) -> io::Result<Vec<u8>> {
-    let lines: Vec<_> = text.split_inclusive(|&byte| byte == b'\n').collect();
-    if lines.len() <= MAX_REFLOG_ENTRY_COUNT {
+    let lines = text.split_inclusive(|&byte| byte == b'\n').rev();
+    let kept_length: usize = lines.take(MAX_REFLOG_ENTRY_COUNT).map(<[u8]>::len).sum();
+    if kept_length == text.len() {
         return Ok(text);
     }
-    let text = lines[lines.len() - MAX_REFLOG_ENTRY_COUNT..].concat();
+    let text = text[text.len() - kept_length..].to_vec();
     files.replace_file(path, &text)?;
     Ok(text)
 }
@@ -116,19 +120,16 @@ impl Roots {
             .extend(record.index.added_files.values().map(|added| added.file.id));
         for path in paths {
             if !is_index(files, &path) {
-                let text = allow_absence(fs::read(path))?.unwrap_or_default();
+                let text = allow_absence(read_file(&path))?.unwrap_or_default();
                 roots.ids.extend(iterate_hexadecimal_ids(&text));
             } else if path.try_exists()? {
-                let index = gix_index::File::at(path, HASH_KIND, true, Default::default())
-                    .map_err(convert_error)?;
-                roots
-                    .blob_ids
-                    .extend(index.entries().iter().map(|entry| entry.id));
-                let mut trees = Vec::from_iter(index.tree());
-                while let Some(tree) = trees.pop() {
-                    roots.ids.extend(tree.num_entries.map(|_| tree.id));
-                    trees.extend(&tree.children);
-                }
+                let (index, shared) = Index::read_parts(&path).map_err(convert_error)?;
+                let entries = shared
+                    .iter()
+                    .chain([&index])
+                    .flat_map(Index::iterate_entries);
+                (roots.blob_ids).extend(entries.map(|entry| entry.get_file().id));
+                roots.ids.extend(list_cached_tree_ids(&index)?);
             }
         }
         Ok(roots)
@@ -327,7 +328,7 @@ impl ObsoletePacks {
         names.retain(|name| !record.packs.iterate_names().any(|own| own == name));
         let mut open_files = Vec::new();
         for path in names.iter().filter_map(|name| paths.get(name)) {
-            open_files.extend(File::open(path.with_extension("pack")));
+            open_files.extend(open_regular_file(&path.with_extension("pack")));
             Pack::delete(path)?;
         }
         // The last close frees the file's pages and blocks. Without a thread it happens here.

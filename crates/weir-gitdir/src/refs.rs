@@ -7,14 +7,16 @@ use std::{fs, io};
 
 use bstr::{BString, ByteSlice};
 use gix_hash::ObjectId;
-use gix_ref::{file, packed};
+use gix_ref::packed;
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 use weir_format::path::is_within;
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::HASH_KIND;
 use crate::error::convert_error;
 use crate::files::{Files, delete_file};
+use crate::input::read_file;
 
 pub(crate) const BRANCH_PREFIX: &str = "refs/heads/";
 pub(crate) const MERGE_HEAD_FILE: &str = "MERGE_HEAD";
@@ -66,7 +68,7 @@ fn read_ref_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
         let name = target.as_os_str().as_encoded_bytes();
         return Ok(Some([b"ref: ", name].concat()));
     }
-    match fs::read(path) {
+    match read_file(path) {
         Err(error) if [IsADirectory, InvalidFilename].contains(&error.kind()) => Ok(None),
         result => allow_absence(result),
     }
@@ -81,19 +83,22 @@ fn parse_id(line: &[u8]) -> io::Result<ObjectId> {
     ObjectId::from_hex(line.trim_ascii()).map_err(convert_error)
 }
 
+/// git ignores what follows the id and a space.
+fn parse_loose_ref(content: &[u8]) -> Option<ObjectId> {
+    parse_id(content.split(u8::is_ascii_whitespace).next()?).ok()
+}
+
 /// The loose refs, over one version of `packed-refs`.
 pub(crate) struct Refs<'a> {
     files: &'a Files,
-    loose: file::Store,
     packed: packed::Buffer,
 }
 
 impl<'a> Refs<'a> {
     pub(crate) fn open(files: &'a Files, packed_refs_path: &Path) -> io::Result<Self> {
-        let content = allow_absence(fs::read(packed_refs_path))?.unwrap_or_default();
+        let content = allow_absence(read_file(packed_refs_path))?.unwrap_or_default();
         Ok(Self {
             files,
-            loose: file::Store::at(files.path.clone(), HASH_KIND),
             packed: packed::Buffer::from_bytes(&content, HASH_KIND).map_err(convert_error)?,
         })
     }
@@ -149,20 +154,14 @@ impl<'a> Refs<'a> {
         if !is_valid_ref_name(&name) || self.is_zeroed_ref(&name) {
             return Ok(None);
         }
-        let reference = match self
-            .loose
-            .try_find_packed(name.as_str(), Some(&self.packed))
-        {
-            // git has no loose ref with a name that the file system refuses.
-            Err(_) if !self.files.join(&name).is_file() => {
-                let reference = self.packed.try_find(name.as_str());
-                return Ok(reference
-                    .map_err(convert_error)?
-                    .map(|found| found.target()));
-            }
-            result => result.map_err(convert_error)?,
-        };
-        Ok(reference.and_then(|reference| reference.target.try_id().map(ToOwned::to_owned)))
+        if let Some(content) = read_ref_file(&self.files.join(&name))? {
+            let id = parse_loose_ref(&content);
+            return id
+                .map(Some)
+                .ok_or_else(|| io::Error::other(format!("git's {name} is damaged")));
+        }
+        let reference = self.packed.try_find(name.as_str()).map_err(convert_error)?;
+        Ok(reference.map(|found| found.target()))
     }
 
     /// git does not sync a loose ref, so a power loss can leave one that is empty or zeros, on which it fails.
@@ -227,9 +226,20 @@ impl<'a> Refs<'a> {
     /// Returns the target of each ref that is not symbolic. Like git, it skips a broken ref.
     pub(crate) fn list_targets(&self) -> io::Result<BTreeMap<String, ObjectId>> {
         let mut targets = BTreeMap::new();
-        for reference in self.loose.iter_packed(Some(&self.packed))?.flatten() {
-            if let Some(id) = reference.target.try_id() {
-                targets.insert(reference.name.as_bstr().to_string(), id.to_owned());
+        for reference in self.packed.iter().map_err(convert_error)?.flatten() {
+            targets.insert(reference.name.as_bstr().to_string(), reference.target());
+        }
+        for entry in WalkDir::new(self.files.join("refs")).into_iter().flatten() {
+            let name = entry.path().strip_prefix(&self.files.path);
+            let name = name.expect("it is below that").to_string_lossy();
+            if entry.file_type().is_file()
+                && is_valid_ref_name(&name)
+                && let Some(content) = read_ref_file(entry.path())?
+            {
+                match parse_loose_ref(&content) {
+                    Some(id) => targets.insert(name.into_owned(), id),
+                    None => targets.remove(&*name),
+                };
             }
         }
         Ok(targets)

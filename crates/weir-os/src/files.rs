@@ -35,7 +35,10 @@ pub fn start_writeback(file: &File) {
 
 /// Makes the creations, renames and removals in the directory `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    // Without the flag, a FIFO at `path` would block the call.
+    let mut options = File::options();
+    options.read(true).custom_flags(libc::O_DIRECTORY);
+    options.open(path)?.sync_all()
 }
 
 /// Writes `content` to `path` in place, and fsyncs it. A new file is durable after a [`sync_directory`].

@@ -20,6 +20,7 @@ use super::encoding::{encode_blob, encode_header};
 use super::{BlobMap, Pack, READ_BUFFER_BYTES, REUSE_GRACE_PERIOD, append_checksum, hash_prefix};
 use crate::error::convert_error;
 use crate::files::delete_file;
+use crate::input::open_regular_file;
 use crate::objects::choose_thread_count;
 use crate::{HASH_KIND, Result};
 
@@ -120,7 +121,7 @@ impl PackWriter {
     ) -> io::Result<()> {
         let mut entries = pack.list_entries()?;
         entries.retain(|entry| is_needed(entry.id) && !self.contains(entry.id));
-        let file = File::open(pack.path.with_extension("pack"))?;
+        let file = open_regular_file(&pack.path.with_extension("pack"))?;
         let (mut buffer, mut buffer_range) = (Vec::new(), 0..0);
         for (index, entry) in entries.iter().enumerate() {
             let mut offset = entry.range.start;

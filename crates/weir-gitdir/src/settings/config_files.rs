@@ -12,11 +12,14 @@ use gix_config::file::Metadata;
 use gix_config::path::interpolate;
 
 use super::config::{OTHER_KEYS, PATH_KEYS};
-use super::layout::{add_path, find_common_directory, find_git_directory, read_optional_file};
+use super::layout::{find_common_directory, find_git_directory, read_optional_file};
 use crate::error::convert_error;
+use crate::input::{add_path, charge_memory};
 
 /// git's own limit.
 const MAX_INCLUDE_DEPTH: usize = 10;
+/// The memory for each byte of a file whose lines have two bytes.
+const CONFIG_BYTE_COST: u64 = 128;
 /// The key of an uncertain entry that stands for any number of unknown ones.
 pub(super) const UNKNOWN_KEY: &str = "";
 
@@ -87,6 +90,7 @@ impl Entry {
 }
 
 pub(super) fn parse_entries(text: &[u8]) -> io::Result<Vec<Entry>> {
+    charge_memory(text.len() as u64 * CONFIG_BYTE_COST)?;
     let file = gix_config::File::from_bytes_no_includes(text, Metadata::api(), Default::default());
     let mut entries = Vec::new();
     for section in file.map_err(convert_error)?.sections() {
@@ -96,6 +100,7 @@ pub(super) fn parse_entries(text: &[u8]) -> io::Result<Vec<Entry>> {
             None => header.name().to_string(),
         };
         for (name, value) in section.body() {
+            charge_memory(prefix.len() as u64)?;
             let is_implicit = value.is_empty() && section.value_implicit(&name) == Some(None);
             let value = (!is_implicit).then(|| value.into());
             entries.push(Entry::new(format!("{prefix}.{name}").as_bytes(), value));
@@ -163,6 +168,9 @@ fn append_file(
         Ok(new) if depth <= MAX_INCLUDE_DEPTH => {
             append_entries(entries, new, directory, is_certain, depth)
                 .map_err(|error| add_path(&error, path))?;
+        }
+        Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
+            return Err(add_path(&error, path));
         }
         _ => entries.push(Entry::new_unknown()),
     }

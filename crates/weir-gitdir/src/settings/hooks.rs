@@ -8,7 +8,8 @@ use weir_os::files::allow_absence;
 
 use super::GitConfig;
 use super::config_files::UNKNOWN_KEY;
-use super::layout::{add_path, find_common_directory};
+use super::layout::find_common_directory;
+use crate::input::add_path;
 
 /// The hooks that can stop `git commit`, in its order.
 pub const COMMIT_HOOK_NAMES: [&str; 3] = ["pre-commit", "prepare-commit-msg", "commit-msg"];

@@ -13,8 +13,10 @@ use weir_os::files::{allow_absence, sync_directory};
 
 use super::GitConfig;
 use super::config_files::{Entry, find_git_prefix, parse_entries};
-use super::layout::{add_path, find_common_directory, read_optional_file};
+use super::layout::{find_common_directory, read_optional_file};
 use crate::error::convert_error;
+use crate::files::copy_file;
+use crate::input::add_path;
 
 /// Their entries describe one repository's storage and refs.
 const PRIVATE_SECTIONS: [&str; 6] = [
@@ -110,8 +112,7 @@ fn copy_hooks(source: &Path, target: &Path) -> io::Result<()> {
         symlink(relocate_path(source.read_link()?, directories), target)?;
     } else if metadata.is_file() {
         let temporary_path = target.with_added_extension("new");
-        fs::copy(source, &temporary_path)?;
-        File::open(&temporary_path)?.sync_all()?;
+        copy_file(source, &temporary_path)?.sync_all()?;
         fs::rename(temporary_path, target)?;
     }
     sync_directory(directories[1])

@@ -1,16 +1,15 @@
 //! Finds and reads the files of a git working tree's repository.
 
 use std::ffi::OsStr;
-use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use weir_format::limits::MAX_IGNORE_FILE_BYTES;
 use weir_os::files::allow_absence;
 
 use super::config_files::parse_entries;
+use crate::input::{add_path, open_regular_file, read_content};
 
 /// Returns the git directory of a git working tree at `directory`. It need not exist.
 pub fn find_git_directory(directory: &Path) -> io::Result<PathBuf> {
@@ -81,26 +80,24 @@ pub fn find_submodule_repository(tree_root: &Path) -> io::Result<Option<PathBuf>
 /// Returns `None` where git would read nothing either: `path` is absent, forbidden or not a regular file.
 pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     let read_file = || {
-        let flags = libc::O_NONBLOCK | libc::O_NOCTTY;
-        let mut file = File::options().read(true).custom_flags(flags).open(path)?;
+        let file = open_regular_file(path)?;
         let metadata = file.metadata()?;
-        if !metadata.is_file() {
+        if metadata.is_dir() {
             return Ok(None);
         }
         if metadata.len() > MAX_IGNORE_FILE_BYTES as u64 {
             let message = format!("its size exceeds the limit of {MAX_IGNORE_FILE_BYTES} bytes");
             return Err(io::Error::new(ErrorKind::FileTooLarge, message));
         }
-        let mut text = Vec::new();
-        file.read_to_end(&mut text).map(|_| Some(text))
+        read_content(&file, metadata.len()).map(Some)
     };
     match allow_absence(read_file()) {
         Ok(text) => Ok(text.flatten()),
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(None),
+        Err(error)
+            if [ErrorKind::PermissionDenied, ErrorKind::InvalidInput].contains(&error.kind()) =>
+        {
+            Ok(None)
+        }
         Err(error) => Err(add_path(&error, path)),
     }
-}
-
-pub(super) fn add_path(error: &io::Error, path: &Path) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

@@ -1,6 +1,5 @@
 //! Hard links to shared packs, also in a directory that another mount shows.
 
-use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
@@ -10,6 +9,7 @@ use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 
 use super::SharedPacks;
+use crate::input::open_regular_file;
 use crate::pack::EXTENSIONS;
 
 /// A detached copy of the mount at `path`, without the mounts below it.
@@ -44,7 +44,7 @@ impl SharedPacks {
         directory: OwnedFd,
         path: &Path,
     ) -> io::Result<()> {
-        let directories = [File::open(&self.directory)?.into(), directory];
+        let directories = [open_regular_file(&self.directory)?.into(), directory];
         match link_files(names, &directories) {
             // In a mounted tree `.weir` is a bind mount, and a link cannot leave a mount.
             Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {

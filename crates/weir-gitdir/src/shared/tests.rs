@@ -7,7 +7,7 @@ use weir_format::{FileState, ManifestHeader, Mode};
 use weir_history::{Change, MemoryRepository, RecordSink};
 
 use super::*;
-use crate::pack::decode_entry;
+use crate::pack::read_entry;
 
 const FILE_COUNT: usize = 2000;
 const FILE_BYTES: usize = 600;
@@ -106,7 +106,7 @@ impl Fixture {
                 .pack_offset_at_index(index.lookup(git_id).unwrap())
                 .unwrap();
             let file = File::open(pack.path.with_extension("pack")).unwrap();
-            let content = decode_entry(&file, pack.byte_count, offset).unwrap();
+            let content = read_entry(&file, pack.byte_count, offset).unwrap().1;
             assert_eq!(content, self.history.read_blob(id).unwrap());
             assert_eq!(encode_blob(&content).unwrap().0, git_id);
         }

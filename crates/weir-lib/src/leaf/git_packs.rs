@@ -120,10 +120,10 @@ impl GitEntry {
         if !is_daemon || directory.is_maintenance_overdue() {
             self.maintain_packs(directory);
         } else if !self.maintenance.has_thread.swap(true, Ordering::SeqCst) {
-            let entry = self.clone();
+            let (entry, budget) = (self.clone(), weir_gitdir::ReadBudget::get_current());
             let builder = thread::Builder::new().name("git-maintenance".into());
             if builder
-                .spawn(move || entry.run_maintenance_thread())
+                .spawn(move || entry.run_maintenance_thread(budget))
                 .is_err()
             {
                 self.maintenance.has_thread.store(false, Ordering::SeqCst);
@@ -149,10 +149,11 @@ impl GitEntry {
         }
     }
 
-    fn run_maintenance_thread(&self) {
+    fn run_maintenance_thread(&self, budget: Option<weir_gitdir::ReadBudget>) {
         let mut attempt_count = 0;
         loop {
             thread::sleep(MAINTENANCE_DELAY);
+            let _scope = budget.as_ref().map(|budget| budget.enter_scope());
             let guard = self.directory.lock();
             let maintenance = (guard.as_ref())
                 .filter(|open| {

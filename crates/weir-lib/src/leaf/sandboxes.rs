@@ -18,6 +18,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
+use weir_gitdir::{ReadBudget, ReadScope};
 use weir_node::LeafHandle;
 use weir_os::confinement::{confine_thread, set_file_owner};
 use weir_os::files::{
@@ -63,6 +64,7 @@ pub struct SandboxedTree {
     home: PathBuf,
     shared_pack_directory: PathBuf,
     leaf: Leaf,
+    read_budget: ReadBudget,
     /// It is locked while the mounts change.
     mount_state: Mutex<MountState>,
 }
@@ -85,6 +87,7 @@ impl SandboxedTree {
             owner: record.owner,
             leaf: host.create_view(node, &root),
             shared_pack_directory: host.directory.join(SHARED_PACK_DIRECTORY),
+            read_budget: ReadBudget::default(),
             root,
             home,
             mount_state: Mutex::new(MountState::Unknown),
@@ -104,10 +107,10 @@ impl SandboxedTree {
         })
     }
 
-    /// Returns the leaf as this tree uses it.
-    pub fn get_leaf(&self, thread: &ConfinedThread) -> &Leaf {
+    /// Returns the leaf as this tree uses it. Keep the scope until the command ends: it bounds the reads of `.git`.
+    pub fn enter_leaf(&self, thread: &ConfinedThread) -> (&Leaf, ReadScope) {
         assert_eq!(thread.name, self.name);
-        &self.leaf
+        (&self.leaf, self.read_budget.enter_scope())
     }
 
     /// Calls `work` on a confined thread.
@@ -116,8 +119,10 @@ impl SandboxedTree {
         work: impl FnOnce(&Leaf) -> ApiResult<T> + Send,
     ) -> ApiResult<T> {
         std::thread::scope(|scope| {
-            let thread = std::thread::Builder::new()
-                .spawn_scoped(scope, || work(self.get_leaf(&self.confine_thread()?)))?;
+            let thread = std::thread::Builder::new().spawn_scoped(scope, || {
+                let (leaf, _scope) = self.enter_leaf(&self.confine_thread()?);
+                work(leaf)
+            })?;
             (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     }

@@ -194,8 +194,9 @@ impl RequestHandler {
             *sandbox_client = Some(SandboxClient::admit(connection, tree)?);
         }
         let sandbox = sandbox_client.as_ref().zip(tree.as_deref());
+        let view = sandbox.map(|(client, tree)| tree.enter_leaf(&client.thread));
         let call = OperationCall {
-            leaf: sandbox.map_or(leaf, |(client, tree)| client.get_leaf(tree)),
+            leaf: view.as_ref().map_or(leaf, |(leaf, _scope)| leaf),
             sandbox,
             request,
             connection,

@@ -14,7 +14,7 @@ use weir_lib::operations::worktree::{
     AddWorktreeRequest, InitializeGitRequest, ListWorktreesRequest, RemoveWorktreeRequest,
 };
 use weir_lib::{
-    ApiError, ApiResult, CallerView, ConfinedThread, ErrorCode, Leaf, PathContext, SandboxedTree,
+    ApiError, ApiResult, CallerView, ConfinedThread, ErrorCode, PathContext, SandboxedTree,
 };
 use weir_os::mount_table::MountTable;
 use weir_worktree::mount::read_device;
@@ -51,7 +51,7 @@ pub(crate) struct Acknowledgement {
 
 /// What the thread of a connection knows once it is confined.
 pub(super) struct SandboxClient {
-    thread: ConfinedThread,
+    pub thread: ConfinedThread,
     mount_table: MountTable,
 }
 
@@ -75,10 +75,6 @@ impl SandboxClient {
             mount_table: read_client_mount_table(connection)?,
             thread: tree.confine_thread()?,
         })
-    }
-
-    pub(super) fn get_leaf<'a>(&self, tree: &'a SandboxedTree) -> &'a Leaf {
-        tree.get_leaf(&self.thread)
     }
 
     /// Returns where the client of `request` sees `tree`, and the paths in it that a mount hides from the client or, if

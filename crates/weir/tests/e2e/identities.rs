@@ -1,6 +1,7 @@
 //! Trees with their own tokens, in bubblewrap sandboxes (I16).
 
 mod boundary;
+mod git_files;
 pub mod support;
 
 use std::fs;

@@ -8,7 +8,6 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Mode, OFlags};
 use serde_json::json;
 use weir_format::limits::{MAX_COMMAND_FRAME_BYTES, MAX_SANDBOX_CONNECTION_COUNT};
 
@@ -17,7 +16,7 @@ use crate::git_directory::cache::{check_stash_survives_rebuilds, land_many_files
 use crate::support::socket::SocketClient;
 use crate::support::{CommandExt, TEST_TIMEOUT, collect_field, wait_until};
 
-fn check_is_working(host: &Host, sandbox: &Sandbox, token_name: &str) {
+pub(super) fn check_is_working(host: &Host, sandbox: &Sandbox, token_name: &str) {
     let content = rand::random::<u64>().to_string();
     let id = sandbox.commit_file("probe", &content, "--branch probe --push");
     assert_eq!(host.find_pusher(&id), token_name);
@@ -355,7 +354,7 @@ fn floods_malformed_requests_and_deep_directories_affect_only_their_tree() {
 }
 
 #[test]
-fn a_tree_that_blocks_the_daemon_on_a_fifo_stops_no_other_tree_and_can_be_removed() {
+fn a_tree_with_fifos_stops_no_other_tree_and_can_be_removed() {
     let Some(host) = Host::start() else { return };
     let [sandbox, other] = ["agent", "other"].map(|name| host.add_sandbox(name));
     // The maintenance of the packs, which follows a commit, opens these.
@@ -381,13 +380,8 @@ fn a_tree_that_blocks_the_daemon_on_a_fifo_stops_no_other_tree_and_can_be_remove
     sandbox.run_script("echo 2 > file; rm .git/HEAD; mkfifo .git/HEAD");
     let mut client = SocketClient::connect(&sandbox.to_agent());
     let request = json!({ "operation": "commit", "parameters": { "message": "Change" } });
-    client.send_bytes(format!("{request}\n").as_bytes());
-    let mut writer = None;
-    wait_until("the daemon has opened the FIFO", || {
-        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        writer = rustix::fs::open(sandbox.directory.join(".git/HEAD"), flags, Mode::empty()).ok();
-        writer.is_some()
-    });
+    let reply = client.send_request(&request).to_string();
+    assert!(reply.contains("HEAD is not a regular file"), "{reply}");
     check_is_working(&host, &other, "other");
     host.leaf.run_json(&["worktree", "list"]);
     host.remove_sandbox(&sandbox, &["--force"]).expect_success();
