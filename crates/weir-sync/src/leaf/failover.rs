@@ -44,8 +44,10 @@ const LAG_SEARCH_DURATION: Duration = Duration::from_secs(10);
 /// What the rest of the leaf is waiting for at the current hub.
 pub(super) struct HubUsage<'a> {
     pub outbox: &'a Outbox,
-    pub feed_connection: Option<ConnectionId>,
-    pub is_feed_awaited: bool,
+    /// The connection whose silence counts, since it carries the feed or answers pings.
+    pub monitored_connection: Option<ConnectionId>,
+    /// Whether a request may be waiting for that connection.
+    pub is_awaited: bool,
     pub oldest_pull_time: Option<Time>,
     /// Whether the hub seems to reach no majority of the voters.
     pub lacks_majority: bool,
@@ -91,9 +93,45 @@ pub(super) struct HubLinks {
 /// How far the leaf is in looking for another hub.
 enum Search {
     Inactive,
-    /// The hub has been suspect since this time, and the budget for dials is empty.
+    /// The hub has been suspect since this time, and the leaf has searched too often.
     Delayed(Time),
     Running,
+}
+
+/// The reasons to leave the current hub.
+struct Suspicion {
+    is_silent: bool,
+    is_unhealthy: bool,
+    /// Whether another identity has left the hub for one of those two reasons, since this one connected.
+    is_avoided: bool,
+    lacks_majority: bool,
+    is_stalled: bool,
+    is_overdue: bool,
+    is_hedge_due: bool,
+}
+
+impl Suspicion {
+    /// Whether the hub seems to have failed, as opposed to being slow.
+    fn is_failure(&self) -> bool {
+        (self.is_silent || self.is_unhealthy) && !self.is_avoided
+    }
+
+    fn is_slowness(&self) -> bool {
+        self.lacks_majority || self.is_stalled || self.is_overdue || self.is_hedge_due
+    }
+
+    /// Returns `None` if the hub is not suspect.
+    fn describe(&self) -> Option<&'static str> {
+        let reasons = [
+            (self.is_silent, "is silent"),
+            (self.is_unhealthy, "is not serving, or lags"),
+            (self.is_avoided, "has failed for another identity"),
+            (self.lacks_majority, "does not answer for the leader"),
+            (self.is_stalled, "withholds data"),
+            (self.is_overdue || self.is_hedge_due, "is slow"),
+        ];
+        (reasons.into_iter()).find_map(|(holds, text)| holds.then_some(text))
+    }
 }
 
 struct Link {
@@ -120,6 +158,11 @@ impl Link {
             );
         }
     }
+}
+
+fn is_avoided(replica: &Replica, hub: &HubAddress) -> bool {
+    let backoff = &replica.failure_backoff;
+    backoff.get_departure_time(replica.now, &hub.name).is_some()
 }
 
 /// Returns the `configured` hubs with the changes that the leaf of `store` has learned since.
@@ -267,45 +310,54 @@ impl HubLinks {
             .cloned()
     }
 
-    /// Returns the next hub in the order to which there is no connection.
-    fn choose_hub(&mut self) -> Option<HubAddress> {
+    /// Returns the next hub in the order to which there is no connection. The first attempt skips those that the leaf avoids.
+    fn choose_hub(&mut self, replica: &Replica) -> Option<HubAddress> {
         let is_linked = |hub: &HubAddress| {
             self.current
                 .iter()
                 .chain(&self.candidates)
                 .any(|link| link.hub == *hub)
         };
-        let mut indexes =
-            (0..self.order.len()).map(|offset| (self.next_index + offset) % self.order.len());
-        let index = indexes.find(|&index| !is_linked(&self.order[index]))?;
+        let is_first_attempt = self.failure_count == 0 && self.candidates.is_empty();
+        let index = (0..self.order.len())
+            .map(|offset| (self.next_index + offset) % self.order.len())
+            .filter(|&index| !is_linked(&self.order[index]))
+            .min_by_key(|&index| is_first_attempt && is_avoided(replica, &self.order[index]))?;
         self.next_index = index + 1;
         Some(self.order[index].clone())
+    }
+
+    fn assess_hub(&self, replica: &Replica, usage: &HubUsage<'_>) -> Suspicion {
+        let [connection, _] = self.get_connections();
+        Suspicion {
+            is_silent: self.is_awaited_hub_silent(replica, usage)
+                || connection.is_some_and(|id| self.is_connection_silent(replica, usage, id)),
+            is_unhealthy: !self.current.as_ref().is_some_and(|link| {
+                self.is_acceptable(replica, link) && self.order.contains(&link.hub)
+            }),
+            is_avoided: self.current.as_ref().is_some_and(|link| {
+                (replica.failure_backoff)
+                    .get_departure_time(replica.now, &link.hub.name)
+                    .is_some_and(|time| link.start_time < time)
+            }),
+            lacks_majority: usage.lacks_majority,
+            is_stalled: usage.is_stalled,
+            is_overdue: self.is_hub_slow(replica, usage),
+            is_hedge_due: self
+                .get_hedge_deadline(usage.outbox)
+                .is_some_and(|deadline| deadline <= replica.now),
+        }
     }
 
     /// Looks for another hub while the current one is suspect. Returns whether the leaf has moved.
     pub(super) fn update(&mut self, replica: &mut Replica, usage: &HubUsage<'_>) -> bool {
         self.update_lag_tolerance(replica);
         self.update_silence_backoff(replica);
-        let is_silent = self.is_awaited_hub_silent(replica, usage)
-            || self.get_connections()[0].is_some_and(|id| self.is_feed_silent(replica, usage, id));
-        let is_slow = self.is_hub_slow(replica, usage);
-        let is_hedge_due = self
-            .get_hedge_deadline(usage.outbox)
-            .is_some_and(|deadline| deadline <= replica.now);
-        let suspicions = [
-            (is_silent, "is silent"),
-            (
-                !self.is_hub_healthy(replica, usage),
-                "is not serving, or lags",
-            ),
-            (usage.lacks_majority, "does not answer for the leader"),
-            (usage.is_stalled, "withholds data"),
-            (is_slow || is_hedge_due, "is slow"),
-        ];
-        let suspicion = suspicions
-            .into_iter()
-            .find_map(|(holds, text)| holds.then_some(text));
-        let is_suspect = suspicion.is_some();
+        let suspicion = self.assess_hub(replica, usage);
+        let is_suspect = suspicion.describe().is_some();
+        if suspicion.is_failure() && self.current.is_some() {
+            replica.failure_backoff.record_suspicion(replica.now);
+        }
         for candidate in self
             .candidates
             .extract_if(.., |link| link.state.is_some())
@@ -317,20 +369,12 @@ impl HubLinks {
                 && !candidate.is_lagging
                 && usage.outbox.count_unacknowledged() == 0;
             let is_reachable = self.get_connections()[0]
-                .is_some_and(|id| !self.is_feed_silent(replica, usage, id));
+                .is_some_and(|id| !self.is_connection_silent(replica, usage, id));
             if (is_serving && (is_suspect || is_return))
                 || (!is_reachable && candidate.state != Some(NodeState::Recovering))
             {
-                self.timeout_backoff_exponent += u32::from(is_slow);
-                self.silent_move_count += u32::from(is_silent);
-                if is_hedge_due {
-                    self.push_hedge.record_move();
-                }
-                self.switch_to_hub(
-                    replica,
-                    candidate,
-                    suspicion.unwrap_or("is not the first choice"),
-                );
+                self.record_move(replica, &candidate, &suspicion);
+                self.switch_to_hub(replica, candidate);
                 replica.wake_at(replica.now);
                 return true;
             }
@@ -363,43 +407,46 @@ impl HubLinks {
                 let first = self
                     .order
                     .first()
-                    .filter(|hub| Some(hub.name.as_str()) != self.get_current_name());
+                    .filter(|hub| Some(hub.name.as_str()) != self.get_current_name())
+                    .filter(|hub| !is_avoided(replica, hub));
                 if let Some(hub) = first.cloned()
                     && self.candidates.is_empty()
                 {
                     self.dial_hub(replica, hub);
                 }
             }
-        } else if self.begin_search(replica)
+        } else if self.begin_search(replica, &suspicion)
             && now >= self.next_dial_time
             && self.candidates.len() < MAX_CANDIDATE_COUNT
         {
             // A paused hub accepts the connection and never answers, so the next attempt does not wait for this one.
             self.next_dial_time = now + replica.tuning.failover_timeout;
-            if let Some(hub) = self.choose_hub() {
+            if let Some(hub) = self.choose_hub(replica) {
                 self.dial_hub(replica, hub);
             }
         }
         false
     }
 
-    /// Returns whether the search for another hub than the suspect one may run. Each is charged as one dial.
-    fn begin_search(&mut self, replica: &mut Replica) -> bool {
+    /// Returns whether the search for another hub than the suspect one may run, and charges it.
+    fn begin_search(&mut self, replica: &mut Replica, suspicion: &Suspicion) -> bool {
         let now = replica.now;
         let suspicion_time = match self.search {
             Search::Running => return true,
             Search::Inactive => now,
             Search::Delayed(time) => time,
         };
-        if self
-            .get_current_name()
-            .is_some_and(|name| !replica.dial_budget.has_left(now, name))
-        {
-            if now < suspicion_time + replica.dial_budget.get_delay(now) {
-                self.search = Search::Delayed(suspicion_time);
-                return false;
-            }
+        let duration = replica.get_age(suspicion_time);
+        let has_left = |name| suspicion.is_avoided || replica.dial_budget.has_left(now, name);
+        if self.get_current_name().is_none_or(has_left) {
+            // Replacing a closed connection and following another identity are free.
+        } else if suspicion.is_failure() && duration >= replica.failure_backoff.get_delay() {
+            replica.failure_backoff.record_search();
+        } else if suspicion.is_slowness() && duration >= replica.dial_budget.get_delay(now) {
             replica.dial_budget.charge_dial(now);
+        } else {
+            self.search = Search::Delayed(suspicion_time);
+            return false;
         }
         self.search = Search::Running;
         true
@@ -428,10 +475,15 @@ impl HubLinks {
                     && self.preferred_hub.as_ref() == Some(&link.hub.name)))
     }
 
-    fn is_feed_silent(&self, replica: &Replica, usage: &HubUsage<'_>, id: ConnectionId) -> bool {
+    fn is_connection_silent(
+        &self,
+        replica: &Replica,
+        usage: &HubUsage<'_>,
+        id: ConnectionId,
+    ) -> bool {
         let exponent = self.silent_move_count.saturating_sub(1);
         let timeout = compute_backoff(replica.tuning.failover_timeout, exponent, Duration::MAX);
-        usage.feed_connection == Some(id)
+        usage.monitored_connection == Some(id)
             && replica
                 .connections
                 .get(&id)
@@ -450,16 +502,6 @@ impl HubLinks {
         }
     }
 
-    fn is_hub_healthy(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
-        self.current.as_ref().is_some_and(|link| {
-            self.is_acceptable(replica, link)
-                && self.order.contains(&link.hub)
-                && link
-                    .get_small_connection()
-                    .is_some_and(|id| !self.is_feed_silent(replica, usage, id))
-        })
-    }
-
     /// Whether the hub has missed two heartbeats while a push or a request is waiting for it. Idle leaves wait for
     /// the failover timeout, so a short stall of a hub moves only the few that gain from it.
     fn is_awaited_hub_silent(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
@@ -475,7 +517,7 @@ impl HubLinks {
         );
         connection.get_silence(replica.now) >= timeout
             && (usage.outbox.is_overdue(replica.now, timeout)
-                || (usage.feed_connection == id && usage.is_feed_awaited))
+                || (usage.monitored_connection == id && usage.is_awaited))
     }
 
     /// Returns when the pushes in flight will have taken much longer than usual.
@@ -523,17 +565,32 @@ impl HubLinks {
         self.candidates.push(link);
     }
 
-    fn switch_to_hub(&mut self, replica: &mut Replica, mut link: Link, reason: &str) {
+    /// Counts, logs and charges the move from the current hub, if any, to `candidate`.
+    fn record_move(&mut self, replica: &mut Replica, candidate: &Link, suspicion: &Suspicion) {
+        self.timeout_backoff_exponent += u32::from(suspicion.is_overdue);
+        self.silent_move_count += u32::from(suspicion.is_silent);
+        if suspicion.is_hedge_due {
+            self.push_hedge.record_move();
+        }
+        let Some(name) = self.get_current_name() else {
+            return;
+        };
+        let reason = suspicion.describe().unwrap_or("is not the first choice");
+        replica.log_info(format!(
+            "moving from {name} to {}: the former {reason}",
+            candidate.hub.name
+        ));
+        replica.counters.failover_count += 1;
+        if suspicion.is_failure() {
+            replica.failure_backoff.record_departure(replica.now, name);
+        } else if !suspicion.is_avoided {
+            replica.dial_budget.charge_move(replica.now, name);
+        }
+    }
+
+    fn switch_to_hub(&mut self, replica: &mut Replica, mut link: Link) {
         if let Some(previous) = self.current.take() {
-            replica.log_info(format!(
-                "moving from {} to {}: the former {reason}",
-                previous.hub.name, link.hub.name
-            ));
-            replica.counters.failover_count += 1;
             previous.close(replica);
-            replica
-                .dial_budget
-                .charge_move(replica.now, &previous.hub.name);
         }
         if link.state == Some(NodeState::Serving) {
             if !link.is_lagging {

@@ -380,13 +380,14 @@ impl Identities {
             options.preferred_hub = leaf_hub.map(str::to_owned).or(options.preferred_hub);
             HubLinks::new(replica, &options)
         });
-        if let [Some(id), _] = hubs.get_connections() {
+        let [connection, _] = hubs.get_connections();
+        if let Some(id) = connection {
             set_awaited(replica, id, true);
         }
         let usage = HubUsage {
             outbox: &entry.outbox,
-            feed_connection: None,
-            is_feed_awaited: false,
+            monitored_connection: connection,
+            is_awaited: true,
             oldest_pull_time: None,
             lacks_majority: branches.is_hub_suspect(replica.now, identity),
             is_stalled: false,

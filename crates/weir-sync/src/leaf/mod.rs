@@ -626,8 +626,8 @@ impl Leaf {
         let usage = failover::HubUsage {
             is_stalled,
             outbox: &self.outbox,
-            feed_connection: self.feed.get_small_connection(),
-            is_feed_awaited: self.is_feed_awaited(),
+            monitored_connection: self.feed.get_small_connection(),
+            is_awaited: self.is_feed_awaited(),
             oldest_pull_time: self.pulls.get_oldest_send_time(),
             lacks_majority: self
                 .branches

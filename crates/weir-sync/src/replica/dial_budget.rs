@@ -1,7 +1,7 @@
-//! Limits the connections that a leaf makes while it still has one to its hub (journal/design/overload.md).
+//! Limits the connections that a leaf makes because its hub is slow (journal/design/overload.md).
 //!
 //! If every hub is short of CPU, no other is faster, and each handshake and move adds to the load. All of a leaf's
-//! identities and fetches share one budget. Replacing a connection that has closed is free.
+//! identities and fetches share one budget. Leaving a hub that has failed costs none of it.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const MAX_SAVED_COUNT: u32 = 3;
 const MAX_OWED_COUNT: u32 = 4;
 /// How many answers earn one more dial, so that a busy leaf can hedge the same share of its requests.
 const ANSWERS_PER_DIAL: u32 = 50;
-/// The delay of a leaf that has no dial and owes none. With it, leaving a paused hub still takes under a second.
+/// The delay of a leaf that has no dial and owes none.
 const MIN_DELAY: Duration = Duration::from_millis(500);
 /// For how long after one identity has left a hub the others may follow for free.
 const DEPARTURE_LIFETIME: Duration = Duration::from_secs(5);

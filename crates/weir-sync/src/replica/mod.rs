@@ -10,6 +10,7 @@ mod bulk_sender;
 mod closure_lookups;
 mod connection;
 mod dial_budget;
+mod failure_backoff;
 mod fetch;
 #[cfg(test)]
 pub(crate) mod fixture;
@@ -39,6 +40,7 @@ use self::bulk_sender::BulkSender;
 pub(crate) use self::closure_lookups::ClosureLookups;
 pub(crate) use self::connection::{Connection, Role};
 use self::dial_budget::DialBudget;
+use self::failure_backoff::FailureBackoff;
 pub(crate) use self::fetch::{FetchPurpose, FetchReply, FetchRequest};
 pub(crate) use self::preload::preload_message;
 pub(crate) use self::stream_costs::compute_cost;
@@ -121,6 +123,7 @@ pub(crate) struct Replica {
     pub bulk_sender: BulkSender,
     /// Only a leaf uses it.
     pub dial_budget: DialBudget,
+    pub failure_backoff: FailureBackoff,
     pub batch_hashes: batch_hashes::BatchHashes,
     pub stream_costs: stream_costs::StreamCosts,
     cache: batches::BatchCache,
@@ -167,6 +170,7 @@ impl Replica {
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),
             bulk_sender: BulkSender::for_leaf(now, &tuning),
             dial_budget: DialBudget::default(),
+            failure_backoff: FailureBackoff::default(),
             batch_hashes: batch_hashes::BatchHashes::default(),
             stream_costs: stream_costs::StreamCosts::default(),
             cache: batches::BatchCache::default(),

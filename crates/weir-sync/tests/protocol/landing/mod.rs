@@ -5,6 +5,7 @@ mod disk_faults;
 mod following;
 mod forks;
 mod gray_failures;
+mod hub_faults;
 mod leader_changes;
 mod minority;
 mod protection;
