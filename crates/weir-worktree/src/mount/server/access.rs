@@ -60,7 +60,8 @@ pub(super) fn begin_access(
 ) -> io::Result<()> {
     let node = state.table.get(id)?;
     // An unedited file was at the path when the reader resolved it.
-    if node.was_replaced && (access != Access::Read || node.content.get_backing_id().is_some()) {
+    let is_edited = node.content.get_backing_id().is_some() || node.io_mode.was_split;
+    if node.was_replaced && (access != Access::Read || is_edited) {
         check_is_by_descriptor(state, requester, id, access)?;
     }
     let users = &mut state.table.get_mut(id)?.users;

@@ -10,9 +10,11 @@
 //!
 //! A mapping that is passed through outlasts its description's release. Only a lease on the backing file reveals it.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::sync::Arc;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use fuser::{BackingId as Registration, FopenFlags, INodeNo, LockOwner, LockType, OpenAccMode};
@@ -31,7 +33,9 @@ use super::searches::list_next_blobs;
 use super::state::State;
 
 /// How long an edit waits for a search to close its file.
-const MAX_SEARCH_READ_DURATION: Duration = Duration::from_millis(100);
+pub(crate) const MAX_SEARCH_READ_DURATION: Duration = Duration::from_millis(100);
+/// How long a split waits for its notification. A requester in `link` holds the lock that this needs.
+const MAX_INVALIDATION_DURATION: Duration = Duration::from_secs(2);
 
 /// How the kernel serves the open descriptions of a node.
 #[derive(Default)]
@@ -45,6 +49,8 @@ pub(super) struct IoMode {
     pub is_cached: bool,
     /// The first node of a file that has been split. The kernel's entry may still lead to an earlier node than this.
     pub first_id: Option<NodeId>,
+    /// Whether a later node has the edits of this file.
+    pub was_split: bool,
 }
 
 impl IoMode {
@@ -126,7 +132,9 @@ fn register_file(
         Content::Stored(file, _) if file.content.kind == Kind::Blob => file,
         _ => return None,
     };
+    // The kernel retries only once after `ESTALE`, so a file is split only once.
     if node.io_mode.is_cached
+        || node.io_mode.first_id.is_some()
         || node.users.writer_count > 0
         || !state.searches.record_read(requester)
     {
@@ -179,32 +187,47 @@ pub(super) fn begin_write(
             node.io_mode.is_passthrough() && matches!(node.content, Content::Stored(..))
         })
     };
-    let deadline = Instant::now() + MAX_SEARCH_READ_DURATION;
-    let ended = &shared.volume.passthrough_ended;
-    ended.wait_while_until(state, uses_object, deadline);
     if !uses_object(state) {
         return Ok(());
     }
+    let is_replaced = |state: &State| state.table.get(id).is_ok_and(|node| node.was_replaced);
+    let was_replaced = is_replaced(state);
+    let deadline = Instant::now() + MAX_SEARCH_READ_DURATION;
+    let ended = &shared.volume.passthrough_ended;
+    ended.wait_while_until(state, uses_object, deadline);
+    // An update or another edit may have given the path a new node during the wait.
+    if !uses_object(state) && is_replaced(state) == was_replaced {
+        return Ok(());
+    }
+    let result = split_node(shared, state, id);
     end_access(state, id, Access::Write);
-    split_node(state, id)?;
-    Err(Errno::STALE.into())
+    result.and(Err(Errno::STALE.into()))
 }
 
 /// Gives the path of the stored file `id` a new node, since the kernel cannot move its descriptions to a copy.
 /// After `ESTALE`, the kernel finds that node. The two share their locks.
-fn split_node(state: &mut State, id: NodeId) -> io::Result<()> {
+fn split_node(shared: &Shared, state: &mut MutexGuard<'_, State>, id: NodeId) -> io::Result<()> {
     let node = state.table.get(id)?;
     let (content, parent) = (node.content, node.parent);
-    let first_id = node.io_mode.first_id.unwrap_or(id);
     let Some(path) = state.table.find_path(id).filter(|_| node.link_count > 0) else {
         return Ok(());
     };
     let name = split_path(&path).1;
     let new_id =
         state.run_transaction(|transaction| transaction.replace_node(parent, name, content))?;
-    state.table.get_mut(new_id)?.io_mode.first_id = Some(first_id);
-    state.table.get_mut(id)?.was_replaced = true;
-    Ok(())
+    state.table.get_mut(new_id)?.io_mode.first_id = Some(id);
+    let node = state.table.get_mut(id)?;
+    (node.was_replaced, node.io_mode.was_split) = (true, true);
+
+    // A listing that is in flight restores the old entry. The notification waits for it, on the directory's lock.
+    let (notifier, name) = (shared.notifier.wait().clone(), name.to_vec());
+    let (sender, receiver) = mpsc::channel();
+    let invalidate = move || notifier.inval_entry(INodeNo(parent), OsStr::from_bytes(&name));
+    MutexGuard::unlocked(state, || {
+        std::thread::Builder::new().spawn(move || sender.send(invalidate()))?;
+        let result = receiver.recv_timeout(MAX_INVALIDATION_DURATION);
+        result.unwrap_or(Ok(()))
+    })
 }
 
 /// Returns the id under which the locks of the node `id` are kept.

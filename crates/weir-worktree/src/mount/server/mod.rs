@@ -53,6 +53,8 @@ use weir_os::files::sync_directory;
 pub(super) use self::backing::get_descriptor_path;
 use self::backing::{BACKING_DIRECTORY, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
+#[cfg(test)]
+pub(crate) use self::handles::MAX_SEARCH_READ_DURATION;
 use self::locks::FileLocks;
 use self::log::NodeLog;
 use self::mappable::MappableFiles;

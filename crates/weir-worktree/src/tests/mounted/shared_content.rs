@@ -8,7 +8,7 @@ use std::path::Path;
 use memmap2::Mmap;
 
 use super::{USES_PASSTHROUGH, run_mounted, truncate_path};
-use crate::mount::MIN_SEARCH_OPEN_COUNT;
+use crate::mount::{MAX_SEARCH_READ_DURATION, MIN_SEARCH_OPEN_COUNT};
 use crate::tests::fixture::{Fixture, make_files};
 use crate::tests::silent_writes::map_file;
 
@@ -95,7 +95,7 @@ fn each_store_through_a_mapping_of_a_new_file_is_found() {
 }
 
 /// Returns a tree with `file`, and that as a search has opened it.
-fn open_during_search() -> (Fixture, File) {
+pub(super) fn open_during_search() -> (Fixture, File) {
     let paths = Vec::from_iter((0..=MIN_SEARCH_OPEN_COUNT).map(|index| format!("d/{index}")));
     let mut files = Vec::from_iter(paths.iter().map(|path| (&**path, "old")));
     files.push(("file", "old"));
@@ -144,6 +144,46 @@ fn edit_of_a_file_that_a_search_has_open_changes_no_object_and_shares_its_locks(
             rustix::fs::fadvise(&unedited, 0, None, rustix::fs::Advice::DontNeed).unwrap();
             assert_eq!(std::io::read_to_string(unedited).unwrap(), "old");
         }
+    });
+}
+
+#[test]
+fn edit_that_waits_for_a_search_is_kept_if_another_splits_the_file() {
+    run_mounted(|| {
+        let (fixture, reader) = open_during_search();
+        let path = fixture.get_path("file");
+        let append = || {
+            let file = File::options().append(true).open(&path);
+            file.unwrap().write_all(b" edit").unwrap();
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                // The second wait then includes the split and the reader's release.
+                std::thread::sleep(MAX_SEARCH_READ_DURATION / 2);
+                append();
+            });
+            scope.spawn(|| {
+                append();
+                drop(reader);
+            });
+        });
+        assert_eq!(fs::read_to_string(&path).unwrap(), "old edit edit");
+    });
+}
+
+#[test]
+fn reader_that_opens_a_file_after_its_split_sees_later_edits() {
+    run_mounted(|| {
+        let (fixture, first_reader) = open_during_search();
+        let path = fixture.get_path("file");
+        // This splits the file, and edits nothing.
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&first_reader);
+        let descriptor_path = format!("/proc/thread-self/fd/{descriptor}");
+        let open_for_writing = || File::options().write(true).open(descriptor_path).is_ok();
+        std::thread::scope(|scope| scope.spawn(open_for_writing).join().unwrap());
+        let second_reader = File::open(&path).unwrap();
+        fs::write(&path, "new").unwrap();
+        assert_eq!(std::io::read_to_string(second_reader).unwrap(), "new");
     });
 }
 
