@@ -13,6 +13,7 @@ use weir_os::files::{allow_absence, sync_directory};
 
 use crate::files::{Files, PRIVATE_DIRECTORY, StagedFile, delete_file, link_or_copy_file};
 use crate::input::open_regular_file;
+use crate::{Error, Result};
 
 /// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
 /// Once the tree has moved, it has the text of the next `HEAD`, with which weir-worktree evaluates `includeIf`.
@@ -22,8 +23,8 @@ const UPDATE_MARKER: &str = "weir/update-started";
 /// The index from before the tree moved. The next one is derived from it.
 pub(crate) const DISCARDED_INDEX_FILE: &str = "weir/discarded-index";
 const INDEX_LOCK_FILE: &str = "index.lock";
-/// An older lock belongs to a git that has died or waits for its user. Deleting it makes that command fail.
-const INDEX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an update waits for a git command that took the lock just before the placeholders.
+const UPDATE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A file that a barrier replaces. No reader learns what is checked out without opening one of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -201,15 +202,27 @@ impl Barrier {
 
     /// Waits until no git command can put an index of the old position in place. One that takes the lock later finds
     /// that the index is not the one that it has read.
-    pub(crate) fn wait_for_index_lock(&self) -> io::Result<()> {
-        let (lock_path, start_time) = (self.files.join(INDEX_LOCK_FILE), Instant::now());
-        while start_time.elapsed() < INDEX_LOCK_TIMEOUT {
-            if !lock_path.try_exists()? && GuardedFile::Index.is_placeholder(&self.files)? {
-                return Ok(());
-            }
-            std::thread::sleep(Duration::from_millis(1));
+    pub(crate) fn exclude_index_writers(&self) -> Result<()> {
+        wait_for_index_lock(&self.files, UPDATE_LOCK_TIMEOUT)?;
+        if !GuardedFile::Index.is_placeholder(&self.files)? {
             self.discard_index()?;
+            wait_for_index_lock(&self.files, UPDATE_LOCK_TIMEOUT)?;
         }
-        delete_file(&lock_path)
+        match GuardedFile::Index.is_placeholder(&self.files)? {
+            true => Ok(()),
+            false => Err(Error::LockedIndex),
+        }
     }
+}
+
+/// Fails if git holds its lock on the index for `timeout`. Nothing shows that the holder is dead, so the lock is never deleted.
+pub(crate) fn wait_for_index_lock(files: &Files, timeout: Duration) -> Result<()> {
+    let start_time = Instant::now();
+    while files.join(INDEX_LOCK_FILE).try_exists()? {
+        if start_time.elapsed() >= timeout {
+            return Err(Error::LockedIndex);
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
 }

@@ -29,9 +29,9 @@ pub enum Error {
     /// git keeps the refs in a format that this crate neither reads nor writes.
     #[error("git has migrated .git to the reftable format, which weir cannot read")]
     Reftable,
-    /// A sparse index or a reset refers to trees that are missing.
-    #[error("cannot tell what git has changed, since a pack in .git/objects/pack is missing")]
-    LostPack,
+    /// The holder could write an index of the old position after the tree has moved.
+    #[error("a git command holds .git/index.lock")]
+    LockedIndex,
     /// A file of the git directory could not be read, parsed or written.
     #[error(transparent)]
     Io(#[from] io::Error),

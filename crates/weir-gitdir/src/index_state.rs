@@ -21,7 +21,7 @@ use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
 use crate::submodules::{SubmoduleChange, list_submodule_changes};
 use crate::tree::GitFile;
-use crate::{Error, HASH_KIND, Result};
+use crate::{HASH_KIND, Result};
 
 /// The files that exist while a sequence of commits is stopped, with the git command that continues it.
 const SEQUENCE_FILES: [(&str, &str); 5] = [
@@ -179,13 +179,22 @@ impl IndexState {
             .filter(|entry| !entry.get_flags().is_empty());
         let mut paths = BTreeSet::from_iter(flagged_entries.map(Entry::get_path));
         paths.extend(diff.differences.iter().map(|(path, _)| &path[..]));
-        let entries = paths.into_iter().flat_map(|path| index.find_entries(path));
-        let mut state = Self::read_entries(
-            entries.map(|entry_index| index.get_entry(entry_index)),
-            record,
-            graph,
-            |entry| diff.find_tree_file(entry.get_path()),
-        )?;
+        let mut state = Self::default();
+        for entry_index in paths.into_iter().flat_map(|path| index.find_entries(path)) {
+            let entry = index.get_entry(entry_index);
+            if entry.get_file().is_blob() {
+                state.add_entry(entry, diff.find_tree_file(entry.get_path()), graph)?;
+            }
+        }
+        for (path, file) in &record.index.hidden_files {
+            if file.is_suspended && !state.hidden_files.contains_key(path) {
+                state.hidden_files.insert(path.clone(), file.clone());
+            }
+        }
+        state.conflicted_paths = record.index.conflicted_paths.clone();
+        state
+            .conflicted_paths
+            .extend(state.conflicts.keys().cloned());
         let reflog = Reflog::read(files, record)?;
         let resets = list_resets(&reflog, record, graph, &mut state.unrelated_rebases)?;
         state.reset_files = list_reset_files(files, record, graph, (&reflog, &resets), &diff)?;
@@ -196,63 +205,6 @@ impl IndexState {
         state.removed_paths = removed_files
             .map(|(path, _)| TreePath(path.to_vec()))
             .collect();
-        Ok(state)
-    }
-
-    /// As [`Self::read`], if the commit of the position was in a lost pack. Each hidden file counts as unchanged, and
-    /// each other one as added. Fails after a reset that may have left files behind.
-    pub(crate) fn read_without_base(
-        index: &Index,
-        files: &Files,
-        record: &Record,
-        graph: &CommitGraph<'_>,
-    ) -> Result<Self> {
-        let mut state = Self::read_entries(index.iterate_entries(), record, graph, |entry| {
-            entry
-                .get_flags()
-                .intersects(HIDING_FLAGS)
-                .then(|| entry.get_file())
-        })?;
-        let reflog = Reflog::read(files, record)?;
-        if !list_resets(&reflog, record, graph, &mut state.unrelated_rebases)?.is_empty() {
-            return Err(Error::LostPack);
-        }
-        state.reset_files.clone_from(&record.index.reset_files);
-        state
-            .submodule_changes
-            .clone_from(&record.index.submodule_changes);
-        state.removed_paths.clone_from(&record.index.removed_paths);
-        Ok(state)
-    }
-
-    /// Returns the state that `entries` show.
-    fn read_entries<'a>(
-        entries: impl Iterator<Item = Entry<'a>>,
-        record: &Record,
-        graph: &CommitGraph<'_>,
-        find_base_file: impl Fn(Entry<'_>) -> Option<GitFile>,
-    ) -> Result<Self> {
-        let mut state = Self::default();
-        for entry in entries.filter(|entry| entry.get_file().is_blob()) {
-            state.add_entry(entry, find_base_file(entry), graph)?;
-        }
-        for (path, file) in record
-            .index
-            .hidden_files
-            .iter()
-            .filter(|(_, file)| file.is_suspended)
-        {
-            state
-                .hidden_files
-                .entry(path.clone())
-                .or_insert_with(|| file.clone());
-        }
-        let conflicted_paths = record
-            .index
-            .conflicted_paths
-            .iter()
-            .chain(state.conflicts.keys());
-        state.conflicted_paths = conflicted_paths.cloned().collect();
         Ok(state)
     }
 

@@ -148,7 +148,7 @@ pub(crate) fn build_index(
 }
 
 /// Applies the pending merge and the added files to `trees`, and returns their paths.
-fn stage_files<'a>(
+pub(crate) fn stage_files<'a>(
     target: &Target<'a>,
     kept_state: &'a IndexState,
     trees: &mut TreeBuilder<'_>,

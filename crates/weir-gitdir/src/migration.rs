@@ -85,7 +85,7 @@ pub(crate) fn migrate_commits(
     }
     let old_record = record.clone();
     let graph = CommitGraph::open(files, &old_record)?;
-    let mut objects = ObjectCache::open(files, &record.packs, target)?;
+    let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
     record.commits.clear();
     let mut trees = TreeBuilder::open(record, target.history, &mut objects)?;
     let mut writer = CommitWriter {

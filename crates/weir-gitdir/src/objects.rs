@@ -21,7 +21,7 @@ use crate::pack::{
 };
 use crate::pack_set::{PackSet, create_pack_directories, list_pack_directories, locate_packs};
 use crate::shared::{MIN_PACK_BLOB_COUNT, SharedPacks, SharedState};
-use crate::{HASH_KIND, Result, Target};
+use crate::{HASH_KIND, Result};
 
 const MAX_THREAD_COUNT: usize = 16;
 
@@ -61,7 +61,7 @@ impl<'a> ObjectCache<'a> {
     pub(crate) fn open(
         files: &'a Files,
         pack_set: &PackSet,
-        target: &Target<'a>,
+        shared_packs: &'a Arc<SharedPacks>,
     ) -> io::Result<Self> {
         create_pack_directories(files)?;
         let mut pack_set = pack_set.clone();
@@ -80,7 +80,7 @@ impl<'a> ObjectCache<'a> {
         }
         Ok(Self {
             files,
-            shared_packs: target.shared_packs,
+            shared_packs,
             can_link: true,
             pack_set,
             private_packs,
@@ -102,6 +102,11 @@ impl<'a> ObjectCache<'a> {
         Ok(self.writer.insert(writer))
     }
 
+    /// Whether an earlier update wrote the object `id` to a private pack.
+    pub(crate) fn contains(&self, id: ObjectId) -> bool {
+        (self.private_packs.iter()).any(|pack| pack.index.lookup(id).is_some())
+    }
+
     /// Writes an object, unless a private pack has it.
     pub(crate) fn write_object(&mut self, kind: Kind, object: &[u8]) -> io::Result<ObjectId> {
         let id = hash_object(kind, object)?;
@@ -115,11 +120,7 @@ impl<'a> ObjectCache<'a> {
         id: ObjectId,
         object: &[u8],
     ) -> io::Result<()> {
-        if self
-            .private_packs
-            .iter()
-            .any(|pack| pack.index.lookup(id).is_some())
-        {
+        if self.contains(id) {
             return Ok(());
         }
         self.get_writer()?

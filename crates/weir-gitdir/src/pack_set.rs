@@ -6,6 +6,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use weir_os::files::{allow_absence, sync_directory};
 
 use crate::files::Files;
 use crate::pack::{PACK_DIRECTORY, Pack};
@@ -100,6 +101,16 @@ impl PackSet {
     pub(crate) fn has_lost_pack(&self, files: &Files) -> io::Result<bool> {
         let paths = locate_packs(files)?;
         Ok(self.iterate_names().any(|name| !paths.contains_key(name)))
+    }
+
+    /// Makes the packs and their names durable.
+    pub(crate) fn sync_packs(&self, files: &Files) -> io::Result<()> {
+        let paths = locate_packs(files)?;
+        for name in self.iterate_names() {
+            Pack::sync(paths.get(name).ok_or(io::ErrorKind::NotFound)?)?;
+        }
+        let mut directories = list_pack_directories(files).into_iter();
+        directories.try_for_each(|path| allow_absence(sync_directory(&path)).map(drop))
     }
 
     pub(crate) fn remove_lost_packs(&mut self, paths: &BTreeMap<String, PathBuf>) {

@@ -21,7 +21,7 @@ use crate::index::Index;
 use crate::index_diff::list_cached_tree_ids;
 use crate::input::{open_regular_file, read_file};
 use crate::pack::{PACK_DIRECTORY, Pack, PackWriter};
-use crate::pack_set::{PackSet, list_pack_directories, locate_packs};
+use crate::pack_set::{PackSet, locate_packs};
 use crate::record::Record;
 
 /// A smaller pack is always rewritten.
@@ -164,17 +164,11 @@ impl PackMaintenance {
 
     /// Makes the packs durable, and copies the objects in use out of those that are due for pruning.
     pub fn run(&mut self) -> io::Result<()> {
-        let paths = locate_packs(&self.files)?;
-        for name in self.record.packs.iterate_names() {
-            Pack::sync(paths.get(name).ok_or(io::ErrorKind::NotFound)?)?;
-        }
-        for directory in list_pack_directories(&self.files) {
-            allow_absence(sync_directory(&directory))?;
-        }
+        self.record.packs.sync_packs(&self.files)?;
         // An older record would name the packs that are about to be deleted.
         sync_directory(&self.files.join(PRIVATE_DIRECTORY))?;
         if self.record.packs.has_unused_objects {
-            self.pruning = Some(self.copy_live_objects(&paths)?);
+            self.pruning = Some(self.copy_live_objects(&locate_packs(&self.files)?)?);
         }
         Ok(())
     }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use bstr::ByteSlice;
 use gix_hash::ObjectId;
 use serde::{Deserialize, Serialize};
-use weir_format::Id;
+use weir_format::{Id, Manifest};
+use weir_git::{DIRECTORY_HEADER, MANIFEST_HEADER, encode_commit};
 
 use crate::files::Files;
 use crate::pack_set::PackSet;
@@ -36,6 +38,8 @@ pub(crate) struct Record {
     pub ref_version: RefVersion,
     /// Whether the last update could not fetch an ancestor.
     pub lacks_history: bool,
+    /// Whether a pack was lost since the last update, perhaps with replacements and staged files.
+    pub has_lost_pack: bool,
     /// What the last update found, for one that reaches no hub.
     pub unlanded_fork: Option<UnlandedFork>,
     /// The refs that the last update wrote, by full name.
@@ -88,12 +92,34 @@ pub(crate) struct CommitRecord {
     /// For a [gap commit](crate::gaps), the manifest of its child.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap_child_id: Option<Id>,
-    /// Whether it was written as a gap commit with the manifest of its child.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_child_files: bool,
+    /// If it was written as a gap commit with the manifest of its child, that manifest's commit, which its header names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copied_id: Option<ObjectId>,
 }
 
 impl CommitRecord {
+    /// Returns the commit object. It depends on nothing but the record, `manifest` and its tree, so a lost one can be restored.
+    pub(crate) fn encode(
+        &self,
+        manifest: &Manifest,
+        tree_id: ObjectId,
+        directory_id: &str,
+    ) -> Vec<u8> {
+        let mut object = encode_commit(manifest.header(), &tree_id.to_string(), &self.parents);
+        let mut headers = String::new();
+        if self.ancestry != Ancestry::Complete {
+            headers += &format!("\n{MANIFEST_HEADER} {}", self.manifest_id);
+        }
+        // Every other commit descends from one of these, so its id depends on the header too.
+        if self.ancestry != Ancestry::Complete || self.parents.is_empty() {
+            headers += &format!("\n{DIRECTORY_HEADER} {directory_id}");
+            headers.extend(self.copied_id.map(|id| format!(" {id}")));
+        }
+        let end_index = object.find(b"\n\n").unwrap_or(object.len());
+        object.splice(end_index..end_index, headers.into_bytes());
+        object
+    }
+
     /// Returns the real, linked and hidden parents.
     pub(crate) fn iterate_known_ancestors(&self) -> impl Iterator<Item = &ObjectId> {
         let links = self.linked_parents.iter().chain(&self.hidden_parents);

@@ -12,12 +12,13 @@ use weir_os::threads::run_concurrently;
 
 use crate::barrier::{Barrier, DISCARDED_INDEX_FILE, GuardedFile, GuardedRefs};
 use crate::commits::{CommitWriter, REMOTE_PREFIX, WrittenHistory};
+use crate::conflicts::list_conflict_stages;
 use crate::files::{Files, delete_file};
 use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
 use crate::index::Index;
 use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
-use crate::index_update::{NewIndex, OldIndex, build_index};
+use crate::index_update::{NewIndex, OldIndex, build_index, stage_files};
 use crate::links::KnownAncestry;
 use crate::objects::ObjectCache;
 use crate::prune::find_used_commits;
@@ -87,7 +88,7 @@ pub(crate) fn prepare_update(
         barrier.discard_index()?;
     }
 
-    let mut objects = ObjectCache::open(files, &record.packs, target)?;
+    let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
     let mut trees = TreeBuilder::open(record, target.history, &mut objects)?;
     let load_old_index = || {
         let record = Record::default();
@@ -126,8 +127,11 @@ pub(crate) fn prepare_update(
             trees,
             &mut objects,
         )?);
+    } else if record.has_lost_pack {
+        stage_files(target, &record.index, &mut trees, &mut objects)?;
+        list_conflict_stages(target, &mut objects)?;
     }
-    record.packs = objects.finish()?;
+    (record.packs, record.has_lost_pack) = (objects.finish()?, false);
 
     let merge_head = encode_id_lines(head.merge_commits.iter().copied());
     files.update_optional_file(MERGE_HEAD_FILE, &merge_head)?;
@@ -358,7 +362,6 @@ fn reset_command_state(files: &Files, record: &mut Record, target: &Target<'_>) 
         }
     }
     let conflicted_paths = target.conflicted_paths.iter();
-    // A move has cleared the earlier paths. They stay if only a lost pack is rebuilt.
     record
         .index
         .conflicted_paths
@@ -392,7 +395,7 @@ fn prune_history(
         .commits
         .retain(|commit| used_ids.contains(&commit.git_id));
     // The gap commits are inserted again, for exactly the commits that remain.
-    let mut objects = ObjectCache::open(files, &record.packs, target)?;
+    let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
     let writers = (
         &mut TreeBuilder::open(record, target.history, &mut objects)?,
         &mut objects,

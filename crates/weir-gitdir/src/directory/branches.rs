@@ -9,7 +9,9 @@ use weir_format::Id;
 use super::GitDirectory;
 use crate::barrier::{Barrier, GuardedFile};
 use crate::graph::CommitGraph;
-use crate::refs::{BRANCH_PREFIX, Refs, is_valid_ref_name};
+use crate::index_state::MERGE_AUTOSTASH_FILE;
+use crate::refs::{BRANCH_PREFIX, GitHead, Refs, is_valid_ref_name};
+use crate::replacements::REPLACEMENT_PREFIX;
 use crate::{Error, MAIN_BRANCH, Result};
 
 /// Exists if git stores the refs in the reftable format.
@@ -48,6 +50,12 @@ impl GitDirectory {
         self.check_ref_format()?;
         let packed_refs_path = self.locate_guarded_file(GuardedFile::PackedRefs)?;
         Ok(Refs::open(&self.files, &packed_refs_path)?)
+    }
+
+    /// Returns the `HEAD` that git last saw.
+    pub(super) fn read_head(&self) -> Result<GitHead> {
+        let path = self.locate_guarded_file(GuardedFile::Head)?;
+        Ok(self.open_refs()?.read_head(&path)?)
     }
 
     /// Whether the pending update replaces `HEAD`, or writes the first one.
@@ -127,13 +135,38 @@ impl GitDirectory {
         })
     }
 
+    /// Returns the name of a ref, or of the `HEAD` of a linked working tree, whose commit exists only in this directory.
+    pub fn find_private_ref(&self) -> Result<Option<String>> {
+        for name in [
+            MERGE_AUTOSTASH_FILE,
+            "rebase-merge/autostash",
+            "rebase-apply/autostash",
+        ] {
+            if self.files.read_file(name)?.is_some() {
+                return Ok(Some(name.to_owned()));
+            }
+        }
+        let commits = self.record.index_commits();
+        let refs = self.open_refs()?;
+        let mut targets = refs.list_targets()?;
+        for (name, head) in refs.list_linked_heads()? {
+            targets.extend(head.commit.map(|id| (name.display().to_string(), id)));
+        }
+        // A remote has the commits of its refs.
+        targets.retain(|name, id| {
+            !name.starts_with("refs/remotes/")
+                && !name.starts_with(REPLACEMENT_PREFIX)
+                && !commits.contains_key(id)
+        });
+        Ok(targets.into_keys().next())
+    }
+
     /// Returns what the private commits of `HEAD` change, if they change a file.
     pub fn find_private_head_changes(&self) -> Result<Option<PrivateChanges>> {
         if self.is_head_obsolete()? {
             return Ok(None);
         }
-        let head_path = self.locate_guarded_file(GuardedFile::Head)?;
-        let head = self.open_refs()?.read_head(&head_path)?;
+        let head = self.read_head()?;
         self.find_private_changes(head.commit, head.branch.as_deref())
     }
 

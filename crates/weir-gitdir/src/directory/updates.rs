@@ -25,15 +25,13 @@ impl GitDirectory {
         if record.version < RECORD_VERSION {
             migrate_commits(&self.files, &barrier, &mut record, target)?;
             if !record.migrated_ids.is_empty() {
+                // Nothing can restore a graft.
+                record.packs.sync_packs(&self.files)?;
                 self.save_record(record.clone())?;
                 sync_directory(&self.files.join(PRIVATE_DIRECTORY))?;
             }
         }
         replace_migrated_ids(&self.files, &barrier, &mut record)?;
-        if self.has_lost_pack()? {
-            record.commits.clear();
-            self.has_moved = true;
-        }
         let has_moved = std::mem::take(&mut self.has_moved)
             || record.position.as_ref() != Some(&target.position);
         let options = (has_moved, &mut self.old_index);
@@ -46,7 +44,7 @@ impl GitDirectory {
             return Ok(self);
         };
         let equals_head = index.equals_head() && target.position.parents.len() == 1;
-        barrier.wait_for_index_lock()?;
+        barrier.exclude_index_writers()?;
         let (files, obsolete) = (self.files.clone(), std::mem::take(&mut self.obsolete_packs));
         let index_path = index.write(&files, target, || {
             self.publish_refs(record, &refs, &barrier, obsolete)

@@ -10,6 +10,7 @@ use weir_gitdir::GitDirectory;
 use weir_worktree::mount::{PUBLIC_DIRECTORY, is_sandboxed_tree};
 use weir_worktree::{find_git_directory, protect_metadata_directory};
 
+use super::Leaf;
 use super::git_packs::MaintenanceScheduler;
 use super::git_update::convert_git_error;
 use crate::{ApiResult, PathContext};
@@ -26,8 +27,21 @@ pub(super) struct GitEntry {
 }
 
 impl GitEntry {
-    /// Makes `directory`, which is this entry's, the handle of what the tree has now.
-    pub(super) fn refresh_handle(&self, directory: &mut Option<GitDirectory>) -> ApiResult<()> {
+    /// Makes `directory`, which is this entry's, the handle of what the tree has now, and restores its lost objects.
+    pub(super) fn refresh_handle(
+        &self,
+        directory: &mut Option<GitDirectory>,
+        leaf: &Leaf,
+    ) -> ApiResult<()> {
+        self.reopen_if_replaced(directory)?;
+        if let (Some(open), Ok(_)) = (directory, &leaf.write_access) {
+            open.restore_lost_objects(leaf.queries.history(), &leaf.git_packs.shared)
+                .map_err(|error| convert_git_error(error, &self.tree_root))?;
+        }
+        Ok(())
+    }
+
+    fn reopen_if_replaced(&self, directory: &mut Option<GitDirectory>) -> ApiResult<()> {
         if let Some(open) = directory
             && !open.is_replaced().with_path(&self.tree_root.join(".git"))?
         {

@@ -8,7 +8,6 @@ use super::git_update::{build_position, convert_git_error};
 use super::{Session, TreeAccess};
 use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use crate::text::format_count;
-use crate::tree_state::detachment::Detachment;
 use crate::{ApiError, ApiResult, Context, ErrorCode};
 
 impl Session<'_> {
@@ -19,7 +18,7 @@ impl Session<'_> {
     ) -> ApiResult<T> {
         let entry = self.leaf.git_directories.get_entry(self.tree_root);
         let mut directory = entry.directory.lock();
-        entry.refresh_handle(&mut directory)?;
+        entry.refresh_handle(&mut directory, self.leaf)?;
         self.note_pending_update(directory.as_ref());
         read(directory.as_ref())
     }
@@ -129,7 +128,9 @@ impl Session<'_> {
             return Ok(is_detached);
         }
         let state = self.leaf.trees.open_tree(self.tree_root)?.get_last_state();
-        Ok(Detachment::load(self.tree_root)?.contains(&build_position(&state)))
+        Ok(self
+            .load_saved_state()?
+            .is_detached_at(&build_position(&state)))
     }
 
     /// Fails if git had detached `HEAD` at the command's last use of the tree.

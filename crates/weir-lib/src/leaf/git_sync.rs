@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use weir_format::{Id, escape_path};
 use weir_gitdir::settings::find_submodule_repository;
@@ -22,9 +23,11 @@ use super::store_links::protect_unpushed_commits;
 use crate::operations::DEFAULT_BRANCH;
 use crate::operations::branch::check_branch_choice;
 use crate::text::escape_text;
-use crate::tree_state::detachment::Detachment;
 use crate::tree_state::saved::{Durability, SuspendedLand};
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
+
+/// How long a command that changes the tree waits for a running git command.
+const INDEX_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a command does to a working tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,42 +119,48 @@ pub(super) fn run_synchronized<T>(
     let entry = session.leaf.git_directories.get_entry(session.tree_root);
     let mut guard = tree_context.measure("lock", || entry.directory.lock());
     let convert_error = |error| convert_git_error(error, session.tree_root);
-    let prepared = entry.refresh_handle(&mut guard).and_then(|()| {
-        let Some(directory) = &mut *guard else {
-            return Ok(());
-        };
-        if access != TreeAccess::Overwrite {
-            follow_git(directory, tree, tree_context, session, context)?;
-            save_detachment(directory, session)?;
-        }
-        match directory.read_index(session.leaf.write_access.is_ok()) {
-            // A forced checkout also replaces a damaged index.
-            Err(error) if access == TreeAccess::Overwrite => {
-                session.report_git_error(&convert_error(error), context)
+    let prepared = entry
+        .refresh_handle(&mut guard, session.leaf)
+        .and_then(|()| {
+            let Some(directory) = &mut *guard else {
+                return Ok(());
+            };
+            if access.changes_tree() {
+                let timeout = INDEX_LOCK_TIMEOUT.min(context.get_timeout());
+                (directory.wait_for_index_lock(timeout)).map_err(convert_error)?;
             }
-            result => result.map_err(convert_error)?,
-        }
-        // The process that moved the tree may have been killed before it did this.
-        if directory.is_pending()
-            && session.leaf.write_access.is_ok()
-            && *directory.get_index_state() != IndexState::default()
-            && directory.get_position() != Some(&build_position(&tree.get_state(tree_context)?))
-        {
-            reset_index_state(directory, access, tree, tree_context, session)?;
-        }
-        // The positions differ if a release that knows no `.git` has changed the tree.
-        if access.changes_tree()
-            || !directory.is_pending()
+            if access != TreeAccess::Overwrite {
+                follow_git(directory, tree, tree_context, session, context)?;
+                save_detachment(directory, session)?;
+            }
+            match directory.read_index(session.leaf.write_access.is_ok()) {
+                // A forced checkout also replaces a damaged index.
+                Err(error) if access == TreeAccess::Overwrite => {
+                    session.report_git_error(&convert_error(error), context)
+                }
+                result => result.map_err(convert_error)?,
+            }
+            // The process that moved the tree may have been killed before it did this.
+            if directory.is_pending()
                 && session.leaf.write_access.is_ok()
-                && (directory.needs_rebuild()?
-                    || directory.get_position()
-                        != Some(&build_position(&tree.get_state(tree_context)?)))
-        {
-            let result = tree_context.measure("git", || directory.invalidate());
-            result.map_err(convert_error)?;
-        }
-        Ok(())
-    });
+                && *directory.get_index_state() != IndexState::default()
+                && directory.get_position() != Some(&build_position(&tree.get_state(tree_context)?))
+            {
+                reset_index_state(directory, access, tree, tree_context, session)?;
+            }
+            // The positions differ if a release that knows no `.git` has changed the tree.
+            if access.changes_tree()
+                || !directory.is_pending()
+                    && session.leaf.write_access.is_ok()
+                    && (directory.needs_rebuild()
+                        || directory.get_position()
+                            != Some(&build_position(&tree.get_state(tree_context)?)))
+            {
+                let result = tree_context.measure("git", || directory.invalidate());
+                result.map_err(convert_error)?;
+            }
+            Ok(())
+        });
     session.note_pending_update(guard.as_ref());
     match prepared {
         Err(error) if access == TreeAccess::Read => session.report_git_error(&error, context),
@@ -178,13 +187,9 @@ pub(super) fn run_synchronized<T>(
         directory.mark_rewritten(rewritten_paths.into_inner());
     }
     if access.changes_tree() && result.is_ok() {
-        let detachment = Detachment::load(session.tree_root)?;
-        if attaches_head
-            || access == TreeAccess::Overwrite
-            || !detachment.contains(&build_position(&tree.get_last_state()))
-        {
-            detachment.clear()?;
-        }
+        let position = build_position(&tree.get_last_state());
+        let is_attached = attaches_head || access == TreeAccess::Overwrite;
+        session.clear_detachment(Some(&position).filter(|_| !is_attached))?;
     }
     if let Some(directory) = &mut *guard
         && access.changes_tree()
@@ -213,10 +218,8 @@ fn save_detachment(directory: &GitDirectory, session: &Session) -> ApiResult<()>
     let is_detached = is_detached.map_err(|error| convert_git_error(error, session.tree_root))?;
     match (is_detached, directory.get_position()) {
         _ if session.leaf.write_access.is_err() => Ok(()),
-        (Some(true), Some(position)) => {
-            Detachment::load(session.tree_root)?.insert(position, position)
-        }
-        (Some(false), _) => Detachment::load(session.tree_root)?.clear(),
+        (Some(true), Some(position)) => session.add_detachment(position, position),
+        (Some(false), _) => session.clear_detachment(None),
         _ => Ok(()),
     }
 }
@@ -340,7 +343,7 @@ fn follow_git(
     }
     // `.git` may be deleted as soon as the tree has moved.
     if is_writable && change.is_detached() {
-        Detachment::load(session.tree_root)?.insert(new, &old)?;
+        session.add_detachment(new, &old)?;
     }
     let find_private_merge = |position| {
         directory
@@ -430,7 +433,7 @@ pub(crate) fn require_no_private_commits(session: &Session, context: &Context) -
     }
     let entry = session.leaf.git_directories.get_entry(session.tree_root);
     let mut guard = entry.directory.lock();
-    entry.refresh_handle(&mut guard)?;
+    entry.refresh_handle(&mut guard, session.leaf)?;
     match guard.as_ref().map(GitDirectory::find_private_ref) {
         None | Some(Ok(None)) => Ok(()),
         Some(Ok(Some(name))) => {
@@ -461,12 +464,13 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
         let Some(mut guard) = entry.directory.try_lock() else {
             return Ok(());
         };
-        entry.refresh_handle(&mut guard)?;
+        entry.refresh_handle(&mut guard, session.leaf)?;
         session.note_pending_update(guard.as_ref());
         if let Some(directory) = guard.as_mut().filter(|directory| !directory.is_pending())
             && let Some(position) = directory.get_position()
-            && (directory.needs_rebuild()?
+            && (directory.needs_rebuild()
                 || directory.is_outdated(&read_ref_version(&position.branch, leaf)?))
+            && directory.wait_for_index_lock(Duration::ZERO).is_ok()
         {
             drop(guard);
             invalidate_git_directory(session, context)?;

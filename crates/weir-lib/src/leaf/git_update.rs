@@ -19,8 +19,7 @@ use weir_worktree::{TreeState, WorkingTree};
 use super::git_sync::invalidate_git_directory;
 use super::{Leaf, OutboxSink, Session};
 use crate::operations::reclone::list_latest_writes;
-use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config, is_awaiting_landing};
-use crate::tree_state::detachment::Detachment;
+use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config};
 use crate::tree_state::saved::PickDescription;
 use crate::tree_state::unlanded::save_git_moves;
 use crate::tree_state::verified_tips::VerifiedTips;
@@ -80,7 +79,7 @@ impl Session<'_> {
     pub fn repair_git_directory(&self, context: &Context) -> ApiResult<()> {
         let is_incomplete = self.lock_git_directory(|directory| match directory {
             Some(open) => {
-                Ok(open.is_pending() || open.awaits_verification() || open.needs_rebuild()?)
+                Ok(open.is_pending() || open.awaits_verification() || open.needs_rebuild())
             }
             None => Ok(false),
         })?;
@@ -191,7 +190,9 @@ fn run_update(
     fetch_timeout: Duration,
 ) -> ApiResult<GitDirectory> {
     let start_time = SystemTime::now();
-    save_git_moves(&directory, &Session::new(leaf, tree_root))?;
+    let session = Session::new(leaf, tree_root);
+    save_git_moves(&directory, &session)?;
+    let saved_state = session.load_saved_state()?;
     let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
     let tree = leaf.trees.open_tree(tree_root)?;
     let state = tree.get_state(weir_worktree::TreeContext::new(history, &sink))?;
@@ -201,12 +202,12 @@ fn run_update(
     let deadline = Instant::now() + fetch_timeout;
     let mut pick = None;
     if let Some(merge) = &state.merge {
-        let description = PickDescription::find(&merge.parents, &Session::new(leaf, tree_root))?;
+        let description = PickDescription::find(&merge.parents, &session)?;
         pick = description.and_then(|description| description.get_pick());
     }
     let new_ids = LazyLock::new(|| list_new_manifests(leaf).unwrap_or_default());
     let get_ordinal = |id| Some(leaf.node.store().get_manifest_info(id).ok()??.ordinal);
-    let verified_tips = LazyLock::new(|| VerifiedTips::load(&Session::new(leaf, tree_root)));
+    let verified_tips = LazyLock::new(|| VerifiedTips::load(&session));
     let current_tip = LazyLock::new(|| find_current_main_tip(deadline, leaf));
     let position = build_position(&state);
     let target = Target {
@@ -216,9 +217,7 @@ fn run_update(
                 && get_ordinal(id) > get_ordinal(other_id)
                 && new_ids.contains(&id)
         },
-        is_awaiting_landing: &|id| {
-            is_awaiting_landing(id, &Session::new(leaf, tree_root)).unwrap_or(false)
-        },
+        is_awaiting_landing: &|id| saved_state.is_awaiting_landing(id),
         main_tip: leaf.queries.find_tip(DEFAULT_BRANCH)?,
         find_current_main_tip: &|| *current_tip,
         history,
@@ -229,7 +228,7 @@ fn run_update(
         },
         shared_packs: &leaf.git_packs.shared,
         tree_root,
-        is_detached: Detachment::load(tree_root)?.contains(&position),
+        is_detached: saved_state.is_detached_at(&position),
         position,
         scan_tree: &|| scan_tree(&tree, start_time, leaf).map_err(std::io::Error::other),
         read_mounted_stats: &|paths| read_mounted_stats(&tree, &state, paths, leaf),
@@ -398,8 +397,8 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
             "run `git config --unset includeIf.onbranch:weir:none.path`, `git refs migrate --ref-format=files` \
              and `git config includeIf.onbranch:weir:none.path weir/none`",
         ),
-        weir_gitdir::Error::LostPack => ApiError::new(ErrorCode::InvalidState, error.to_string())
-            .with_hint("copy your edits out of the tree, and run `weir checkout HEAD --force`"),
+        weir_gitdir::Error::LockedIndex => ApiError::new(ErrorCode::Timeout, error.to_string())
+            .with_hint("let that command end, or delete the file if git was killed"),
         weir_gitdir::Error::Io(error) => ApiError::from(error).with_context(context),
         weir_gitdir::Error::History(error) => ApiError::from(error).with_context(context),
     }

@@ -55,7 +55,6 @@ pub(crate) use crate::history::hub_queries::build_leaf_query_config;
 use crate::leaf::commit_marker::CommitMarker;
 pub use crate::tree_state::record::{OperationRecord, get_time_microseconds};
 pub use crate::tree_state::unlanded::UnlandedCommit;
-pub(crate) use crate::tree_state::unlanded::is_awaiting_landing;
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
 
 /// The branch that is protected from the start, and that `clone` and `worktree add` check out.

@@ -1,66 +1,40 @@
 //! Where git has detached a tree's `HEAD`. `.git` can be deleted or rebuilt, so it must not have the only record.
 
-use std::fs;
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-
 use weir_gitdir::Position;
-use weir_node::LEAF_DIRECTORY;
-use weir_os::files::{allow_absence, replace_file, sync_directory};
 
-use crate::{ApiResult, PathContext};
+use super::saved::{Durability, SavedTreeState};
+use crate::{ApiResult, Session};
 
-const FILE_NAME: &str = "detached";
-
-/// The positions at which a tree has no branch. While it follows git from one to another, there are two. The caller
-/// must hold the lock on the tree's `.git` to change them.
-pub(crate) struct Detachment {
-    directory: PathBuf,
-    positions: Vec<Position>,
-}
-
-impl Detachment {
-    pub(crate) fn load(tree_root: &Path) -> ApiResult<Self> {
-        let directory = tree_root.join(LEAF_DIRECTORY);
-        let path = directory.join(FILE_NAME);
-        let content = allow_absence(fs::read(&path)).with_path(&path)?;
-        let positions = content.map_or(Ok(Vec::new()), |content| serde_json::from_slice(&content));
-        Ok(Self {
-            positions: positions.map_err(io::Error::other).with_path(&path)?,
-            directory,
-        })
-    }
-
+impl SavedTreeState {
     /// Whether the tree has no branch at `position`. A pending merge makes no difference.
-    pub(crate) fn contains(&self, position: &Position) -> bool {
-        self.positions.iter().any(|other| {
+    pub(crate) fn is_detached_at(&self, position: &Position) -> bool {
+        self.detached_positions.iter().any(|other| {
             other.branch == position.branch && other.parents.first() == position.parents.first()
         })
     }
+}
 
-    /// Durably adds `new_position`, and removes every other one but `old_position`.
-    pub(crate) fn insert(self, new_position: &Position, old_position: &Position) -> ApiResult<()> {
-        if self.contains(new_position) {
-            return Ok(());
-        }
-        let mut positions = vec![new_position];
-        positions.extend(self.contains(old_position).then_some(old_position));
-        let path = self.directory.join(FILE_NAME);
-        replace_file(&path, &path.with_extension("new"), 0o600, |file| {
-            file.write_all(&serde_json::to_vec(&positions)?)
+impl Session<'_> {
+    /// Durably adds the detached position `new`, and removes every other one but `old`.
+    pub(crate) fn add_detachment(&self, new: &Position, old: &Position) -> ApiResult<()> {
+        self.update_saved_state(Durability::Synced, |state| {
+            if !state.is_detached_at(new) {
+                let old = state.is_detached_at(old).then(|| old.clone());
+                state.detached_positions = Vec::from_iter([new.clone()].into_iter().chain(old));
+            }
+            Ok(())
         })
-        .and_then(|()| sync_directory(&self.directory))
-        .with_path(&path)
     }
 
-    /// Durably removes all positions.
-    pub(crate) fn clear(self) -> ApiResult<()> {
-        if self.positions.is_empty() {
+    /// Durably removes the detached positions, unless one of them is `kept`.
+    pub(crate) fn clear_detachment(&self, kept: Option<&Position>) -> ApiResult<()> {
+        let state = self.load_saved_state()?;
+        if state.detached_positions.is_empty() || kept.is_some_and(|at| state.is_detached_at(at)) {
             return Ok(());
         }
-        let path = self.directory.join(FILE_NAME);
-        allow_absence(fs::remove_file(&path))
-            .and_then(|_| sync_directory(&self.directory))
-            .with_path(&path)
+        self.update_saved_state(Durability::Synced, |state| {
+            state.detached_positions.clear();
+            Ok(())
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! What one command in a working tree stores for a later one.
 
-pub(crate) mod detachment;
+mod detachment;
 pub(crate) mod landing_log;
 pub(crate) mod lost_commit;
 pub(crate) mod migration;

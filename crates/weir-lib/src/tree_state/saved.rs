@@ -40,6 +40,8 @@ pub(crate) struct SavedTreeState {
     pub suspended_lands: BTreeMap<String, SuspendedLand>,
     /// Each fork point in `.git` with a tip that, as a hub has said, descends from it.
     pub verified_tips: Vec<[Id; 2]>,
+    /// Where the tree has no branch. While it follows git from one such position to another, there are two.
+    pub detached_positions: Vec<weir_gitdir::Position>,
 }
 
 /// The author and the message of the commit that resolves the conflicts of a `cherry-pick` or a `revert`.

@@ -132,6 +132,17 @@ impl SavedTreeState {
             .cloned()
     }
 
+    /// Returns whether the tree has recorded `id` for a landing that it has not seen yet.
+    pub(crate) fn is_awaiting_landing(&self, id: Id) -> bool {
+        match self.find_commit(id) {
+            Some((CommitStatus::Pending, _)) => true,
+            Some((CommitStatus::Superseded, _)) => {
+                !self.list_commits(CommitStatus::Pending).is_empty()
+            }
+            _ => false,
+        }
+    }
+
     pub(crate) fn list_commits(&self, status: CommitStatus) -> Vec<UnlandedCommit> {
         let entries = self.commits.iter().filter(|entry| entry.0 == status);
         entries.map(|(_, commit)| commit.clone()).collect()
@@ -468,18 +479,6 @@ pub(crate) fn list_unlanded_commits(
         }
     }
     Ok(commits)
-}
-
-/// Returns whether the tree has recorded `id` for a landing that it has not seen yet.
-pub(crate) fn is_awaiting_landing(id: Id, session: &Session) -> ApiResult<bool> {
-    let state = session.load_saved_state()?;
-    Ok(match state.find_commit(id) {
-        Some((CommitStatus::Pending, _)) => true,
-        Some((CommitStatus::Superseded, _)) => {
-            !state.list_commits(CommitStatus::Pending).is_empty()
-        }
-        _ => false,
-    })
 }
 
 /// Returns `context` with a timeout of at most [`STATUS_HUB_TIMEOUT`].

@@ -268,6 +268,65 @@ fn unsynced_pack_that_a_power_loss_has_damaged_is_rebuilt() {
     assert_eq!(alice.run_git("show HEAD:library.txt"), "old");
 }
 
+#[test]
+fn private_branches_survive_a_power_loss_that_damages_the_newest_pack() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    let mut old_paths = Vec::new();
+    for name in ["first", "second", "third"] {
+        land_task(&alice, name, &["library.txt"]);
+        old_paths = list_packs(&bob.directory.join(TREE_PACKS));
+        start_task(&bob, &format!("after-{name}"));
+        bob.run_git(&format!("switch -c private-{name}"));
+        bob.write_file("private.txt", name);
+        bob.run_git("add private.txt");
+        bob.run_git("commit -m Private");
+        if name != "third" {
+            bob.run_git("switch -");
+        }
+    }
+    let expected_log = bob.run_git("log --all --format=%H:%P:%T");
+    for path in list_packs(&bob.directory.join(TREE_PACKS)) {
+        if !old_paths.contains(&path) {
+            fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+            fs::write(path, "").unwrap();
+        }
+    }
+    assert_eq!(list_changed_paths(&bob), ["private.txt"]);
+    bob.run_git("fsck --strict");
+    assert_eq!(bob.run_git("log --all --format=%H:%P:%T"), expected_log);
+    assert_eq!(bob.run_git("log -1 --format=%s"), "Private");
+    for name in ["first", "second", "third"] {
+        bob.run_git(&format!("switch private-{name}"));
+        bob.run_json(&["commit", "-m", "Shared"]);
+        assert_eq!(bob.run_git("show HEAD:library.txt"), name);
+        assert_eq!(bob.run_git("diff --name-only main"), "private.txt");
+    }
+}
+
+#[test]
+fn staged_files_of_a_pending_merge_are_restored_with_a_lost_pack() {
+    let (cluster, alice) = start_project();
+    alice.write_file("lines.txt", "1\n2\n3\n4\n5\n");
+    alice.commit_and_push("Lines");
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    for (agent, branch, lines) in [
+        (&alice, "a", "a\n2\n3\n4\n5\n"),
+        (&bob, "b", "1\n2\n3\n4\nb\n"),
+    ] {
+        start_task(agent, branch);
+        agent.write_file("lines.txt", lines);
+        agent.write_file("library.txt", branch);
+        agent.commit_and_push(branch);
+    }
+    bob.run_json(&["pull"]);
+    assert_eq!(bob.try_json(&["merge", "a"]).exit_status, Some(3));
+    delete_packs(&bob);
+    bob.run_json(&["status"]);
+    bob.run_git("fsck --strict");
+    assert_eq!(bob.run_git("show :lines.txt :3:library.txt"), "a 2 3 4 b a");
+}
+
 fn delete_packs(agent: &Agent) {
     fs::remove_dir_all(agent.directory.join(".git/objects/pack")).unwrap();
 }

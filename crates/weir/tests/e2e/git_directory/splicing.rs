@@ -1,12 +1,14 @@
 //! The index and the trees that weir derives from the previous ones, against those that git computes from the files.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::{Command, Stdio};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{GitUser, land_task, start_project};
+use super::{GitUser, land_task, start_project, start_task};
 use crate::support::{Agent, Cluster, can_mount_trees, wait_until};
 
 /// A directory sorts as if its name ended in a slash, which is between `.` and `0`.
@@ -196,28 +198,57 @@ fn index_that_a_power_loss_has_damaged_anywhere_is_replaced_with_its_flags() {
 }
 
 #[test]
-fn git_that_holds_the_lock_during_a_checkout_does_not_put_the_old_index_back() {
+fn checkout_waits_for_the_lock_of_a_running_git_and_never_deletes_it() {
     let (cluster, alice) = start_project();
     let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "first", &["library.txt"]);
+    bob.run_json(&["pull"]);
+    // `git update-index --stdin` holds the lock until its input ends.
+    bob.write_file("notes.log", "");
+    let mut git = Command::new("git")
+        .args(["update-index", "--add", "--stdin"])
+        .current_dir(&bob.directory)
+        .stdin(Stdio::piped())
+        .spawn()
+        .unwrap();
+    wait_until("git has the lock", || {
+        bob.directory.join(".git/index.lock").exists()
+    });
+    let outcome = bob.try_json(&["checkout", "main", "--timeout", "2.5"]);
+    let error = outcome.expect_error(4, "timeout");
+    assert!(error.to_string().contains("index.lock"), "{error}");
+    assert_eq!(bob.read_file("library.txt"), "old\n");
+    assert_eq!(bob.run_git("show :library.txt"), "old");
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| bob.run_json(&["checkout", "main"]));
+        writeln!(git.stdin.take().unwrap(), "notes.log").unwrap();
+        assert!(git.wait().unwrap().success());
+    });
+    assert_eq!(bob.run_git("show :library.txt"), "first");
+    assert_eq!(bob.run_git("status --short"), "A notes.log");
+}
+
+#[test]
+fn git_that_locks_the_index_during_a_checkout_does_not_put_the_old_index_back() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
     let [index_path, lock_path] =
         ["index", "index.lock"].map(|name| bob.directory.join(".git").join(name));
-    for (branch, is_lock_released) in [("first", true), ("second", false)] {
-        land_task(&alice, branch, &["library.txt"]);
-        bob.run_json(&["pull"]);
-        fs::copy(&index_path, &lock_path).unwrap();
-        std::thread::scope(|scope| {
-            scope.spawn(|| bob.run_json(&["checkout", "main"]));
-            if is_lock_released {
-                wait_until("the file is written", || {
-                    bob.read_file("library.txt").trim() == branch
-                });
-                let _ = fs::rename(&lock_path, &index_path);
-            }
-        });
-        // This is the last step of a git command that has outlasted the checkout.
-        assert!(fs::rename(&lock_path, &index_path).is_err());
-        assert_eq!(bob.run_git("show :library.txt"), branch);
-    }
+    land_task(&alice, "first", &["library.txt"]);
+    // The files move without `.git`, so the next command starts its update while git has the lock.
+    let [git_path, hidden_path] = [".git", "../hidden"].map(|name| bob.directory.join(name));
+    fs::rename(&git_path, &hidden_path).unwrap();
+    start_task(&bob, "task");
+    fs::rename(&hidden_path, &git_path).unwrap();
+    fs::copy(&index_path, &lock_path).unwrap();
+    bob.run_json(&["status"]);
+    assert_ne!(bob.try_git("status").exit_status, Some(0));
+    fs::rename(&lock_path, &index_path).unwrap();
+    assert_ne!(bob.try_git("status").exit_status, Some(0));
+    bob.run_json(&["status"]);
+    assert_eq!(bob.run_git("show :library.txt"), "first");
+    assert_eq!(bob.run_git("status --short"), "");
 }
 
 #[test]
