@@ -8,12 +8,15 @@ use weir_format::{GIT_HEADERS_EXTENSION, Id, ManifestHeader};
 use weir_git::{GitError, list_git_parents};
 use weir_history::HistoryError;
 
+use crate::record::{Ancestry, CommitRecord};
 use crate::{MAIN_BRANCH, Result, Target};
 
 /// Beyond this many commits, no further parents are added.
 const MAX_COMMIT_COUNT: usize = 1000;
 /// The same limit for the parents of a commit that was made directly on `main`, which may or may not have landed.
 const MAX_MAIN_COMMIT_COUNT: usize = 100;
+/// A history grows by this many commits beyond its limit before it is cut again, since a new cut changes every commit's id.
+const MAX_EXTRA_COMMIT_COUNT: usize = 1000;
 
 pub(crate) struct Plan {
     /// Each manifest after its parents. `None` in place of those marks a boundary, where the history is cut.
@@ -57,12 +60,18 @@ pub fn is_fork_point(header: &ManifestHeader) -> bool {
 
 impl Plan {
     /// Walks breadth first from `head_ids`, so that a limit keeps the nearest commits.
-    /// Imported commits of a later generation than `landed_id` do not end the history.
+    /// Imported commits of a later generation than `landed_id` do not end the history. The cuts of `records` stay.
     pub(crate) fn build(
         target: &Target<'_>,
         head_ids: &[Id],
         landed_id: Option<Id>,
+        records: &[CommitRecord],
     ) -> Result<Self> {
+        let ancestries = HashMap::from_iter(
+            records
+                .iter()
+                .map(|record| (record.manifest_id, record.ancestry)),
+        );
         let get_generation = |id| -> Result<_> {
             Ok(target
                 .history
@@ -71,11 +80,10 @@ impl Plan {
                 .map(|node| node.generation))
         };
         let landed_generation = landed_id.map(get_generation).transpose()?.flatten();
-        let head_ids = [head_ids, landed_id.as_slice()].concat();
         let mut parents_by_id = HashMap::default();
-        let mut queue = VecDeque::from_iter(head_ids.iter().copied());
-        let mut queued_ids = HashSet::from_iter(head_ids.iter().copied());
-        let mut lacks_history = false;
+        let mut queue = VecDeque::from_iter(head_ids.iter().copied().chain(landed_id));
+        let mut queued_ids = HashSet::from_iter(queue.iter().copied());
+        let (mut lacks_history, mut new_count) = (false, 0);
         while let Some(id) = queue.pop_front() {
             if parents_by_id.contains_key(&id) {
                 continue;
@@ -87,14 +95,22 @@ impl Plan {
             } else {
                 MAX_COMMIT_COUNT
             };
+            let is_within_limit = match ancestries.get(&id) {
+                Some(Ancestry::Complete) => true,
+                Some(_) => parents_by_id.len() < max_count,
+                None => new_count < max_count,
+            };
+            new_count += usize::from(!ancestries.contains_key(&id));
+            if !records.is_empty() && parents_by_id.len() >= max_count + MAX_EXTRA_COMMIT_COUNT {
+                return Self::build(target, head_ids, landed_id, &[]);
+            }
             let mut parents = None;
             let adds_commits = !header.parents.iter().all(|id| queued_ids.contains(id));
             let is_unlanded = landed_generation.is_some()
                 && header.get_landing_term().is_none()
                 && get_generation(id)? > landed_generation;
             if header.parents.is_empty()
-                || (is_unlanded || !is_landed(header))
-                    && (parents_by_id.len() < max_count || !adds_commits)
+                || (is_unlanded || !is_landed(header)) && (is_within_limit || !adds_commits)
             {
                 if (!is_fork_point(header) || is_landed(header)) && !lacks_history {
                     lacks_history = !header

@@ -38,6 +38,7 @@ pub(super) fn read_separate_files(directory: &Path) -> ApiResult<SavedTreeState>
     let names = allow_absence(fs::read(&branches)).with_path(&branches)?;
     let names = names.unwrap_or_default();
     let mut state = SavedTreeState {
+        detached_positions: Vec::new(),
         commits: Vec::new(),
         git_statuses: Vec::new(),
         migrated_ids: BTreeSet::new(),

@@ -37,3 +37,25 @@ fn merge_of_over_a_thousand_heads_has_one_root() {
         "1"
     );
 }
+
+#[test]
+fn commit_beyond_the_limit_of_the_history_leaves_the_earlier_ids() {
+    let (cluster, alice) = start_project();
+    let mut id = get_string(&alice.run_json(&["status"]), "id");
+    let api = Api::connect(&cluster, "hub-1");
+    for index in 0..120 {
+        let manifest = build_manifest(&[&id], &index.to_string(), json!([]));
+        id = api.push_manifest(&manifest);
+    }
+    alice.run_json(&["checkout", &id]);
+    let expected_ids = alice.run_git("rev-list HEAD");
+    assert!(expected_ids.split(' ').count() < 110);
+    for index in 1..4 {
+        alice.write_file("library.txt", index.to_string());
+        alice.run_json(&["commit", "-m", "Next"]);
+        assert_eq!(
+            alice.run_git(&format!("rev-list HEAD~{index}")),
+            expected_ids
+        );
+    }
+}

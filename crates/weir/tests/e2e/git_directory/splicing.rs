@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{GitUser, land_task, start_project, start_task};
+use super::{GitUser, land_task, start_project};
 use crate::support::{Agent, Cluster, can_mount_trees, wait_until};
 
 /// A directory sorts as if its name ended in a slash, which is between `.` and `0`.
@@ -238,8 +238,9 @@ fn git_that_locks_the_index_during_a_checkout_does_not_put_the_old_index_back() 
     land_task(&alice, "first", &["library.txt"]);
     // The files move without `.git`, so the next command starts its update while git has the lock.
     let [git_path, hidden_path] = [".git", "../hidden"].map(|name| bob.directory.join(name));
+    bob.run_json(&["pull"]);
     fs::rename(&git_path, &hidden_path).unwrap();
-    start_task(&bob, "task");
+    bob.run_json(&["checkout", "main"]);
     fs::rename(&hidden_path, &git_path).unwrap();
     fs::copy(&index_path, &lock_path).unwrap();
     bob.run_json(&["status"]);
