@@ -125,7 +125,7 @@ impl Benchmark<'_> {
             change.apply(&self.tree, &self.leaf)?;
             overlay.extend(change.0);
             self.weir.run(&self.leaf, &["commit", "-m", &message])?;
-            let reply = self.weir.run(&self.leaf, &["land"])?;
+            let reply = self.weir.run(&self.leaf, &["land", "-m", &message])?;
             if count > 100 {
                 std::thread::sleep(Duration::from_secs(self.options.landing_age_seconds));
             }
