@@ -56,12 +56,33 @@ fn read_entry_path<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     Some(path)
 }
 
-/// weir writes no UNTR extension, but the user may turn git's on.
+/// The start of an UNTR extension. git discards the cached directories unless its own values equal these.
+pub struct UntrackedHeader<'a> {
+    /// Names the root of the work tree.
+    pub location: &'a [u8],
+    /// The options of git's directory walk.
+    pub flags: [u8; 4],
+    /// The ids of `info/exclude` and of the global excludes.
+    pub exclude_ids: [[u8; HASH_BYTES]; 2],
+}
+
+impl<'a> UntrackedHeader<'a> {
+    /// Removes the header from the front of `input`.
+    pub fn read(input: &mut &'a [u8]) -> Option<Self> {
+        let location_length = read_varint(input)?;
+        let location = input.split_off(..location_length)?;
+        input.split_off(..2 * STAT_BYTES)?;
+        let header = Self {
+            location,
+            flags: read_array(input)?,
+            exclude_ids: [read_array(input)?, read_array(input)?],
+        };
+        read_text(input).map(|_| header)
+    }
+}
+
 fn read_directories(mut input: &[u8]) -> Option<Vec<Vec<u8>>> {
-    let location_length = read_varint(&mut input)?;
-    input.split_off(..location_length)?;
-    input.split_off(..2 * STAT_BYTES + 4 + 2 * HASH_BYTES)?;
-    read_text(&mut input)?;
+    UntrackedHeader::read(&mut input)?;
     let mut prefixes: Vec<Vec<u8>> = Vec::new();
     // For each open directory, its index in `prefixes` and how many of its subdirectories are yet to come.
     let mut ancestors: Vec<(usize, usize)> = Vec::new();
@@ -87,7 +108,11 @@ fn read_directories(mut input: &[u8]) -> Option<Vec<Vec<u8>>> {
 }
 
 fn read_u32(input: &mut &[u8]) -> Option<usize> {
-    Some(u32::from_be_bytes(input.split_off(..4)?.try_into().ok()?) as usize)
+    Some(u32::from_be_bytes(read_array(input)?) as usize)
+}
+
+fn read_array<const LENGTH: usize>(input: &mut &[u8]) -> Option<[u8; LENGTH]> {
+    input.split_off(..LENGTH)?.try_into().ok()
 }
 
 /// Removes a text and its NUL byte from the front of `input`.

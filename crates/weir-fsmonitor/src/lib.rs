@@ -11,6 +11,7 @@ mod index;
 pub mod protocol;
 
 pub use self::hook::run_hook;
+pub use self::index::UntrackedHeader;
 
 /// The executable that calls [`run_hook`].
 pub const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fsmonitor"));

@@ -57,8 +57,9 @@ impl NewIndex {
         self.index.write_to(&file, || {
             let mut extensions =
                 Vec::from_iter(self.tree_extension.map(|data| (TREE_EXTENSION, data)));
+            let indexes = [&self.old_index, &self.index];
             modified_time =
-                add_monitor_extensions(&mut extensions, files, target, &self.scan, &self.index)?;
+                add_monitor_extensions(&mut extensions, files, target, &self.scan, indexes)?;
             drop(self.old_index);
             other_work().map(|()| extensions)
         })?;

@@ -59,7 +59,7 @@ pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
 pub use self::input::{ReadBudget, ReadScope};
-pub use self::monitor::MonitorSnapshot;
+pub use self::monitor::{DirectorySnapshot, MonitorSnapshot};
 pub use self::plan::{is_fork_point, is_landed};
 pub use self::prune::PackMaintenance;
 pub use self::shared::{NewSharedPack, PackFollower, SharedPacks};

@@ -1,36 +1,44 @@
 //! Encodes the FSMN extension of the index, with which git examines only what the fsmonitor hook reports
 //! (journal/design/fsmonitor.md).
 
+mod untracked_cache;
+
 use std::io;
 use std::time::{Duration, SystemTime};
 
+pub use self::untracked_cache::DirectorySnapshot;
+use self::untracked_cache::encode_untracked_cache;
 use crate::files::Files;
 use crate::index::{Extension, Index};
-use crate::settings::{MonitorUsage, configure_monitor};
+use crate::settings::configure_monitor;
 use crate::{Scan, Target};
 
 /// The state of the working tree from which the hook reports changes.
 pub struct MonitorSnapshot {
     /// Names that state to the hook.
     pub token: String,
+    /// Only a mounted tree has it, since git's untracked cache is not exact in another one.
+    pub directories: Option<DirectorySnapshot>,
 }
 
-/// Sets git up for the hook if `scan` has a snapshot, and adds the extension of the new `index`. Returns its mtime.
+/// Sets git up for the hook if `scan` has a snapshot, and adds the extensions of the new `index`. Returns its mtime.
 pub(crate) fn add_monitor_extensions(
     extensions: &mut Vec<Extension>,
     files: &Files,
     target: &Target<'_>,
     scan: &Scan,
-    index: &Index,
+    [old_index, index]: [&Index; 2],
 ) -> io::Result<SystemTime> {
-    let usage = configure_monitor(files, target.tree_root, scan.snapshot.is_some())?;
-    let Some(snapshot) = scan
-        .snapshot
-        .as_ref()
-        .filter(|_| usage != MonitorUsage::Off)
-    else {
+    let usage = configure_monitor(files, target.tree_root, scan.snapshot.as_ref())?;
+    let Some(snapshot) = scan.snapshot.as_ref().filter(|_| usage.has_hook) else {
         return Ok(scan.time);
     };
+    if let Some(directories) = &snapshot.directories
+        && usage.has_untracked_cache
+    {
+        let data = encode_untracked_cache(files, target, directories, [old_index, index])?;
+        extensions.push((*b"UNTR", data));
+    }
     let (mut dirty_indexes, mut newest_change_time) = (Vec::new(), 0);
     for (number, entry) in index.iterate_entries().enumerate() {
         if !entry.has_stat() || !entry.get_flags().is_empty() {
@@ -52,7 +60,7 @@ pub(crate) fn add_monitor_extensions(
     // the stat data as it is. No edit can if every ctime is of an earlier second, as after a mounted tree's checkout.
     let next_second =
         SystemTime::UNIX_EPOCH + Duration::from_secs(u64::from(newest_change_time) + 1);
-    let is_unambiguous = usage == MonitorUsage::WithChangeTimes && next_second <= scan.time;
+    let is_unambiguous = usage.has_change_times && next_second <= scan.time;
     Ok(scan.time + Duration::from_secs(is_unambiguous.into()))
 }
 

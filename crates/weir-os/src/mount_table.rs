@@ -43,6 +43,11 @@ impl MountTable {
         mount_points.filter_map(move |path| path.strip_prefix(root).ok())
     }
 
+    /// Returns where the mount with `id` is.
+    pub fn find_mount_point(&self, id: u64) -> Option<&Path> {
+        Some(&self.0.iter().find(|mount| mount.id == id)?.mount_point)
+    }
+
     /// Iterates over the paths that lead to the root directory of the file system `device`, which is `MAJOR:MINOR`.
     pub fn iterate_roots_of<'a>(&'a self, device: &'a [u8]) -> impl Iterator<Item = &'a Path> {
         let mounts = self.0.iter().filter(move |mount| mount.device == device);

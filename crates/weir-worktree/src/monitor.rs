@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -13,20 +13,26 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::net::Shutdown;
 use weir_fsmonitor::protocol::{REPLY_TIMEOUT, Reply, Request, SOCKET_NAME, encode_identity};
-use weir_gitdir::MonitorSnapshot;
+use weir_gitdir::{DirectorySnapshot, MonitorSnapshot};
 use weir_os::files::allow_absence;
 use weir_os::unix_socket::shorten_path;
 
-use crate::disk::select_mount_points;
+use crate::disk::{FileSystem, select_mount_points};
 use crate::journal::Readiness;
+use crate::mount::find_host_path;
 use crate::open_tree::OpenTree;
 use crate::scan::{LogPosition, Scope};
 use crate::working_tree::Shared;
 
 /// The kernel allows 100,000 mounts in a namespace by default.
 const MAX_REQUEST_BYTES: u64 = 32 << 20;
+
+/// Where git saw the root in the latest first query of any tree, unless the host has that tree there too. The sandboxes of
+/// one machine usually mount their trees at one path.
+static LAST_SANDBOX_PATH: Mutex<Option<Vec<u8>>> = Mutex::new(None);
 
 /// Listens in the tree's `.weir` until it is dropped.
 pub(crate) struct MonitorServer {
@@ -163,6 +169,7 @@ fn build_reply(tree: &mut OpenTree, request: &Request<'_>, mount_points: &Scope)
     {
         return None;
     }
+    record_root_path(tree, request.root_path);
     let (scanner, detector) = tree.create_scanner();
     detector.update_change_log(scanner).ok()?;
     let mut log = detector.get_change_log()?.lock();
@@ -177,11 +184,35 @@ fn build_reply(tree: &mut OpenTree, request: &Request<'_>, mount_points: &Scope)
     })
 }
 
+fn record_root_path(tree: &mut OpenTree, path: &[u8]) {
+    if path.len() < libc::PATH_MAX as usize && tree.git_root_path.replace(path.to_vec()).is_none() {
+        let is_relocated = find_host_path(&tree.disk.root_path).as_os_str().as_bytes() != path;
+        *LAST_SANDBOX_PATH.lock() = is_relocated.then(|| path.to_vec());
+    }
+}
+
+fn predict_root_path(tree: &OpenTree) -> Vec<u8> {
+    (tree.git_root_path.clone())
+        .or_else(|| LAST_SANDBOX_PATH.lock().clone())
+        .unwrap_or_else(|| {
+            find_host_path(&tree.disk.root_path)
+                .into_os_string()
+                .into_vec()
+        })
+}
+
 /// Returns the start of the change log for a new index of git. A scan of the whole tree must directly precede it.
 pub(crate) fn take_snapshot(tree: &OpenTree) -> Option<MonitorSnapshot> {
     let mut log = tree.detector.get_change_log()?.lock();
     Some(MonitorSnapshot {
         token: encode_token(log.issue_position(), &Scope::default()),
+        directories: (tree.disk.file_system == FileSystem::MountedTree).then(|| {
+            DirectorySnapshot {
+                unobserved_paths: log.list_unobserved_paths(),
+                root_path: predict_root_path(tree),
+                is_root_path_reported: tree.git_root_path.is_some(),
+            }
+        }),
     })
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct OpenTree {
     pub(crate) unsynced_files: UnsyncedFiles,
     /// When the running command began, by [`read_monotonic_time`].
     pub(crate) command_start_time: u64,
+    /// Where git saw the root in its last query of the fsmonitor hook.
+    pub(crate) git_root_path: Option<Vec<u8>>,
 }
 
 impl OpenTree {
@@ -100,6 +102,7 @@ impl OpenTree {
             has_recovered_abort: false,
             unsynced_files: UnsyncedFiles::default(),
             command_start_time: 0,
+            git_root_path: None,
             state_directory,
         })
     }

@@ -122,7 +122,7 @@ pub(super) fn find_git_prefix() -> Option<PathBuf> {
     Some(path.canonicalize().ok()?.parent()?.parent()?.to_owned())
 }
 
-/// Returns the entries in the order in which git reads them, with those of every included file.
+/// Returns the entries in the order in which git reads them, with those of every included file but weir's own.
 pub(super) fn list_entries(tree_root: &Path) -> io::Result<Vec<Entry>> {
     let locate = |source: Source| source.storage_location(&mut read_location_variable);
     let mut files = Vec::new();
@@ -186,6 +186,9 @@ fn append_entries(
 ) -> io::Result<()> {
     for mut entry in new_entries {
         entry.is_certain &= is_certain;
+        if entry.includes_monitor_settings() {
+            continue;
+        }
         if !entry.is_include() {
             entries.push(entry);
         } else if let Some(path) = entry.expand_path() {

@@ -16,4 +16,5 @@ pub use self::layout::{
     find_excludes_path, find_git_directory, find_submodule_repository, has_stash,
     has_submodule_path, is_linked_git_worktree, read_optional_file, read_sparse_patterns,
 };
-pub(crate) use self::monitor::{MONITOR_INCLUDES, MonitorUsage, configure_monitor};
+pub(crate) use self::monitor::{MONITOR_INCLUDES, configure_monitor};
+pub use self::monitor::{SERVED_DIRECTORY_NAME, SERVED_FILE_NAME};

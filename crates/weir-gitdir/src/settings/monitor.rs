@@ -9,6 +9,7 @@ use bstr::ByteSlice;
 use weir_fsmonitor::{PROGRAM, PROGRAM_VERSION};
 
 use super::config_files::{Entry, list_entries};
+use crate::MonitorSnapshot;
 use crate::files::Files;
 
 /// The settings are in a file of their own, which exists only while the hook is in use.
@@ -22,6 +23,10 @@ pub(crate) const MONITOR_INCLUDES: &str = "\
     [includeIf \"gitdir:**/.weir/git\"]\n\tpath = weir/fsmonitor.config\n";
 /// No commit can hold a file at this path. A hook that cannot run fails without a message.
 const HOOK_COMMAND: &str = "exec 2>/dev/null .git/weir/fsmonitor";
+/// An unlisted directory in the root of a mounted tree. Neither weir nor git checks out a path with this name.
+pub const SERVED_DIRECTORY_NAME: &str = ".gIt";
+/// Its only file, in which the tree's server sets `core.untrackedCache` for the process that reads it.
+pub const SERVED_FILE_NAME: &str = "untracked-cache.config";
 
 impl Entry {
     pub(super) fn includes_monitor_settings(&self) -> bool {
@@ -30,30 +35,50 @@ impl Entry {
 }
 
 /// How git is configured for the hook.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum MonitorUsage {
-    Off,
-    /// The user has told git to ignore ctimes.
-    WithoutChangeTimes,
-    WithChangeTimes,
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MonitorUsage {
+    pub has_hook: bool,
+    /// False if the user has told git to ignore ctimes.
+    pub has_change_times: bool,
+    pub has_untracked_cache: bool,
 }
 
-/// Makes git use the hook if `has_server`, as far as no setting of the user conflicts with that.
+impl MonitorUsage {
+    /// Removes what the user's setting `entry` conflicts with.
+    fn restrict(mut self, entry: &Entry) -> Self {
+        let is_true = || entry.parse_boolean().unwrap_or(false);
+        let has_value = |value: &str| entry.value.as_deref() == Some(value.as_bytes());
+        match &*entry.key {
+            "core.fsmonitor" if !has_value(HOOK_COMMAND) => self = Self::default(),
+            "core.trustctime" => self.has_change_times &= is_true(),
+            "core.checkstat" => self.has_change_times &= has_value("default"),
+            "core.untrackedcache" => self.has_untracked_cache &= is_true(),
+            _ => {}
+        }
+        self
+    }
+}
+
+/// Makes git use the hook if there is a `snapshot`, as far as no setting of the user conflicts with that.
 pub(crate) fn configure_monitor(
     files: &Files,
     tree_root: &Path,
-    has_server: bool,
+    snapshot: Option<&MonitorSnapshot>,
 ) -> io::Result<MonitorUsage> {
-    let mut usage = MonitorUsage::Off;
-    if has_server
+    let mut usage = MonitorUsage::default();
+    if let Some(snapshot) = snapshot
         && add_includes(files)?
         && let Ok(entries) = list_entries(tree_root)
     {
-        let limits = entries.iter().map(get_usage_limit);
-        usage = limits.fold(MonitorUsage::WithChangeTimes, Ord::min);
+        let full_usage = MonitorUsage {
+            has_hook: true,
+            has_change_times: true,
+            has_untracked_cache: snapshot.directories.is_some(),
+        };
+        usage = entries.iter().fold(full_usage, MonitorUsage::restrict);
     }
     let mut settings = String::new();
-    if usage != MonitorUsage::Off {
+    if usage.has_hook {
         install_hook(files)?;
         // git takes FUSE for a network file system.
         settings = format!(
@@ -61,23 +86,22 @@ pub(crate) fn configure_monitor(
              [core]\n\tfsmonitor = {HOOK_COMMAND}\n\tfsmonitorHookVersion = 2\n"
         );
     }
-    if usage == MonitorUsage::WithChangeTimes {
+    if usage.has_change_times {
         // git may run with a global configuration that this process does not have.
         settings += "\ttrustCtime = true\n\tcheckStat = default\n";
     }
+    if usage.has_untracked_cache {
+        // git drops the cache unless the tree's server turns it on, so a copy of the tree has none. Both paths lead to
+        // the root, whose `.git` is either a symlink or a mount point.
+        let path = format!("{SERVED_DIRECTORY_NAME}/{SERVED_FILE_NAME}");
+        settings += &format!(
+            "\tuntrackedCache = false\n\
+             [includeIf \"gitdir:**/.weir/git\"]\n\tpath = ../../../{path}\n\
+             [includeIf \"gitdir:**/.git\"]\n\tpath = ../../{path}\n"
+        );
+    }
     files.update_optional_file(SETTINGS_FILE, settings.as_bytes())?;
     Ok(usage)
-}
-
-fn get_usage_limit(entry: &Entry) -> MonitorUsage {
-    let is_true = || entry.parse_boolean().unwrap_or(false);
-    let has_value = |value: &str| entry.value.as_deref() == Some(value.as_bytes());
-    match &*entry.key {
-        "core.fsmonitor" if !has_value(HOOK_COMMAND) => MonitorUsage::Off,
-        "core.trustctime" if !is_true() => MonitorUsage::WithoutChangeTimes,
-        "core.checkstat" if !has_value("default") => MonitorUsage::WithoutChangeTimes,
-        _ => MonitorUsage::WithChangeTimes,
-    }
 }
 
 /// Gives the `config` of an earlier release [`MONITOR_INCLUDES`]. Returns false if it is a link, which may be shared.

@@ -197,7 +197,11 @@ impl SandboxedTree {
             unmount_tree(&self.root)?;
         }
         start_mount_server(&self.root)?;
-        Ok(prepare_private_view(&self.root, &self.get_git_directory())?)
+        Ok(prepare_private_view(
+            &self.root,
+            &self.get_git_directory(),
+            &self.directory,
+        )?)
     }
 
     fn get_record_path(&self) -> PathBuf {

@@ -9,7 +9,8 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::path::Path;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
 
 use libc::{MOUNT_ATTR_NODEV, MOUNT_ATTR_NOSUID, MOUNT_ATTR_NOSYMFOLLOW, MOUNT_ATTR_RDONLY};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
@@ -29,6 +30,13 @@ use crate::error::IoContext;
 
 /// What the sandbox sees as `.weir`, relative to the daemon's root. Only a sandboxed tree has it.
 pub const PUBLIC_DIRECTORY: &str = ".weir/public";
+/// A symlink to the sandbox's view, which is only read.
+const HOST_PATH_LINK: &str = ".weir/host-path";
+
+/// Returns where the host's processes see the tree that the daemon has at `root`.
+pub(crate) fn find_host_path(root: &Path) -> PathBuf {
+    fs::read_link(root.join(HOST_PATH_LINK)).unwrap_or_else(|_| root.to_owned())
+}
 
 /// Returns whether `root` is the daemon's view of a sandboxed tree.
 pub fn is_sandboxed_tree(root: &Path) -> bool {
@@ -47,7 +55,10 @@ pub fn is_tree_attached(root: &Path) -> bool {
 }
 
 /// Completes the daemon's view of the mounted tree at `root`, with `git_directory` as its `.git` if that exists.
-pub fn prepare_private_view(root: &Path, git_directory: &Path) -> Result<()> {
+/// The sandbox's view is at `directory`.
+pub fn prepare_private_view(root: &Path, git_directory: &Path, directory: &Path) -> Result<()> {
+    // The link exists after a restart, and without it only the first `git status` is slower.
+    let _ = symlink(directory, root.join(HOST_PATH_LINK));
     let prepare = || {
         set_attributes(&open_path(root)?, MOUNT_ATTR_NOSYMFOLLOW, 0, 0)?;
         let path = root.join(".git");

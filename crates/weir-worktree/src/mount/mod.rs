@@ -27,6 +27,7 @@ use bytes::Bytes;
 
 use self::connection::ServerConnection;
 pub use self::content::ContentService;
+pub(crate) use self::export::find_host_path;
 pub use self::export::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_exported_mount,
     is_sandboxed_tree, is_tree_attached, prepare_private_view, read_device,

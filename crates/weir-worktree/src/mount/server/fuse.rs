@@ -22,6 +22,7 @@ use rustix::fs::FileType;
 use super::Shared;
 use super::access::{Access, begin_access, end_access};
 use super::entries::{self, NewNode, NewNodeKind};
+use super::git_settings::{FILE_NODE, open_served_file, read_served_file, stat_served_node};
 use super::handles::{OpenedFile, begin_write, get_lock_id, open_node, release_node};
 use super::locks::LockRequest;
 use super::lookup::{list_directory, look_up_entry};
@@ -125,6 +126,9 @@ impl Filesystem for RequestHandler {
     }
 
     fn getattr(&self, request: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if let Some(stat) = stat_served_node(id.0) {
+            return reply_with_attributes(reply, Ok(stat));
+        }
         self.run_job(request, move |shared, requester| {
             reply_with_attributes(reply, shared.volume.read_attributes(requester, id.0))
         });
@@ -310,6 +314,10 @@ impl Filesystem for RequestHandler {
     }
 
     fn open(&self, request: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if id.0 == FILE_NODE {
+            let requester = Requester(request.pid());
+            return open_served_file(&self.shared, requester, flags.acc_mode(), reply);
+        }
         #[cfg(test)]
         crate::tests::mounted::delayed_replies::delay_edit(request.pid());
         let open = move |shared: &Shared, requester| {
@@ -387,6 +395,9 @@ impl Filesystem for RequestHandler {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        if id.0 == FILE_NODE {
+            return reply.ok();
+        }
         let result = release_node(&self.shared, id.0, flags.acc_mode(), lock_owner);
         reply_with_status(reply, result);
     }
@@ -436,13 +447,16 @@ impl Filesystem for RequestHandler {
         &self,
         request: &Request,
         id: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         length: u32,
         _: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        if id.0 == FILE_NODE {
+            return read_served_file(handle, offset, length, reply);
+        }
         self.run_job(request, move |shared, requester| {
             reply_with_data(
                 reply,

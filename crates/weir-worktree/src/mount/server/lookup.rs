@@ -9,6 +9,7 @@ use rustix::fs::FileType;
 
 use super::Shared;
 use super::entries::check_name_length;
+use super::git_settings::find_served_node;
 use super::mounting::is_isolated_thread;
 use super::nodes::{Attributes, Content, METADATA_NODE, NodeId, NodeTable};
 use super::replies::{TIME_TO_LIVE, to_file_attributes};
@@ -46,6 +47,9 @@ pub(super) fn look_up_entry(
         state.unsettled_directories.record_answer(requester, parent);
     }
     let Some(id) = state.table.find_child(parent, name) else {
+        if let Some(stat) = find_served_node(parent, name) {
+            return Ok(stat);
+        }
         state.table.get_mut(parent)?.has_cached_absence = true;
         return Ok(ABSENT_NODE);
     };

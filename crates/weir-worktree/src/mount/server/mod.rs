@@ -18,6 +18,7 @@ mod base;
 mod control;
 mod entries;
 mod fuse;
+mod git_settings;
 mod handles;
 mod invalidation;
 mod locks;
@@ -69,7 +70,7 @@ use self::store_client::StoreClient;
 use self::volume::Volume;
 use self::writeback::collect_dirty_pages;
 use super::listener::Listener;
-use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, is_served};
+use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, is_served, read_device};
 use crate::error::IoContext;
 use crate::removal::LOWEST_PRIORITY;
 use crate::{Error, Result, find_linked_leaf};
@@ -88,6 +89,8 @@ struct Shared {
     locks: FileLocks,
     mappable_files: MappableFiles,
     notifier: OnceLock<Notifier>,
+    /// The major and minor number of the mount's file system.
+    device: OnceLock<(u32, u32)>,
     /// Is held while a request reads or changes the marker.
     update_lock: parking_lot::Mutex<()>,
     /// Whether the kernel has agreed to passthrough.
@@ -158,6 +161,7 @@ impl MountServer {
             locks: FileLocks::default(),
             mappable_files,
             notifier: OnceLock::new(),
+            device: OnceLock::new(),
             update_lock: Default::default(),
             has_passthrough: AtomicBool::new(false),
             is_discarded: AtomicBool::new(false),
@@ -179,6 +183,8 @@ impl MountServer {
             );
             run_isolated(move || Ok(mount_bind(source, target)?))?;
             let mount_id = read_mount_id(&open_path(&staging_path)?)?;
+            let device = read_device(&staging_path)?;
+            shared.device.get_or_init(|| device);
             staged.move_to(root)?;
             let listener = Listener::start(
                 &get_descriptor_path(&shared.directory).join(CONTROL_SOCKET),

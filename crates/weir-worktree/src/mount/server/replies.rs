@@ -59,7 +59,12 @@ pub(super) fn to_file_attributes(stat: NodeStat) -> FileAttr {
     } = stat.attributes;
     FileAttr {
         ino: INodeNo(stat.id),
-        size: stat.size,
+        // git compares the times of a directory in whole seconds, and its size. With the microseconds as the size, its
+        // untracked cache misses no change even without the hook (journal/design/untracked-cache.md).
+        size: match stat.file_type {
+            FileType::Directory => 1 + changed.div_euclid(1000).rem_euclid(1_000_000) as u64,
+            _ => stat.size,
+        },
         blocks: stat.size.div_ceil(512),
         atime: to_system_time(modified),
         mtime: to_system_time(modified),

@@ -4,6 +4,7 @@ mod environments;
 mod git_caches;
 mod model;
 mod settings;
+mod untracked_cache;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -49,6 +50,8 @@ struct Fixture {
     author: Agent,
     cluster: Cluster,
     git_program: PathBuf,
+    /// If it is set, git runs in a new mount namespace, after this shell script has run in its directory.
+    sandbox_script: Option<String>,
 }
 
 impl Fixture {
@@ -66,6 +69,7 @@ impl Fixture {
             author,
             cluster,
             git_program: variant.git_program.clone(),
+            sandbox_script: None,
         };
         assert_eq!(fixture.get_status(), "");
         fixture
@@ -79,6 +83,13 @@ impl Fixture {
 
     fn build_git_command(&self, directory: &Path, command_line: &str) -> Command {
         let mut command = Command::new(&self.git_program);
+        if let Some(script) = &self.sandbox_script {
+            command = Command::new("unshare");
+            command
+                .args(["--map-root-user", "--mount", "sh", "-ec"])
+                .arg(format!(r#"{script}; exec "$0" "$@""#))
+                .arg(&self.git_program);
+        }
         command
             .args(["-c", "user.name=Agent", "-c", "user.email=a@example.com"])
             .args(command_line.split(' '))

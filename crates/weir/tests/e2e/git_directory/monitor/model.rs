@@ -14,7 +14,7 @@ const DIRECTORIES: [&str; 8] = ["a", "a/b", "a.c", "c", "d", "d/e", "d/e/f", "c/
 const FILE_NAMES: [&str; 7] = ["x", "y", "w", "new", "k.o", "top", "b"];
 const IGNORE_RULES: [&str; 6] = ["*.o\n", "new\n", "d/\n", "e/\n*.o\n!k.o\n", "a/\n", ""];
 /// `PATH` stands for a random path. Any command may fail.
-const GIT_COMMANDS: [&str; 15] = [
+pub(super) const GIT_COMMANDS: [&str; 15] = [
     "add --force PATH",
     "status -uno",
     "status -uall",
@@ -49,7 +49,7 @@ fn choose_path(random: &mut ChaCha8Rng, name: &str) -> String {
     }
 }
 
-fn choose_file(random: &mut ChaCha8Rng) -> String {
+pub(super) fn choose_file(random: &mut ChaCha8Rng) -> String {
     let name = FILE_NAMES.choose(random).unwrap();
     choose_path(random, name)
 }
@@ -119,7 +119,12 @@ fn run_sequence(variant: &Variant, seed: u64) {
 }
 
 /// Returns a description of the edit, which fails if a file is in the way of its path.
-fn edit_randomly(fixture: &Fixture, random: &mut ChaCha8Rng, path: &str, step: usize) -> String {
+pub(super) fn edit_randomly(
+    fixture: &Fixture,
+    random: &mut ChaCha8Rng,
+    path: &str,
+    step: usize,
+) -> String {
     let root = &fixture.agent.directory;
     let write_file = |path: &str, content: &str| {
         let full_path = root.join(path);

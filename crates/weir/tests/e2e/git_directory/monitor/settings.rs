@@ -6,13 +6,23 @@ use std::os::unix::fs::MetadataExt;
 use super::{Fixture, run_variants};
 use crate::support::{CommandExt, wait_until};
 
-/// Waits until git takes an unchanged file as such from the index as weir wrote it. The hook may time out under load.
-fn wait_until_trusted(fixture: &Fixture) {
-    wait_until("git trusts the index", || fixture.is_trusted("a/b/y"));
+/// Waits until `git status` opens `expected_count` directories, or in a plain tree has no untracked cache. It fails if git would examine an unchanged file.
+fn wait_for_cached_status(fixture: &Fixture, expected_count: usize) {
+    // The hook may time out on a loaded machine. These commands leave the index as weir wrote it.
+    wait_until("git trusts the index and its untracked cache", || {
+        let command_line = "--no-optional-locks status";
+        let mut command = fixture.build_git_command(&fixture.agent.directory, command_line);
+        let trace = command.env("GIT_TRACE2_PERF", "1").run().stderr;
+        let is_cached_as_expected = match fixture.agent.directory.join(".git").is_symlink() {
+            true => trace.contains(&format!("opendir:{expected_count}\n")),
+            false => !trace.contains("opendir:"),
+        };
+        is_cached_as_expected && fixture.is_trusted("a/b/y")
+    });
 }
 
 #[test]
-fn first_status_after_a_checkout_examines_no_file() {
+fn first_status_after_a_checkout_opens_only_directories_with_untracked_names() {
     run_variants(|variant| {
         let fixture = Fixture::create(variant);
         let check_out = |content| {
@@ -20,10 +30,10 @@ fn first_status_after_a_checkout_examines_no_file() {
             fixture.agent.run_json(&["checkout", &id]);
         };
         check_out("2\n");
-        wait_until_trusted(&fixture);
+        wait_for_cached_status(&fixture, 0);
         fixture.agent.write_file("c/build.o/deep/file", "");
         check_out("3\n");
-        wait_until_trusted(&fixture);
+        wait_for_cached_status(&fixture, 2);
     });
 }
 
@@ -84,7 +94,7 @@ fn git_directory_of_an_earlier_release_and_an_added_tree_get_the_hook() {
         fs::remove_file(fixture.agent.directory.join(".git/weir/fsmonitor")).unwrap();
         let id = fixture.publish_file("top", "2\n");
         fixture.agent.run_json(&["checkout", &id]);
-        wait_until_trusted(&fixture);
+        wait_for_cached_status(&fixture, 0);
 
         fixture.agent.run_json(&["worktree", "add", "../added"]);
         let root = fixture.cluster.get_root().join("added");

@@ -1,0 +1,98 @@
+//! Serves the file of git's configuration that turns its untracked cache on (journal/design/untracked-cache.md).
+//!
+//! Without the fsmonitor hook, that cache is exact only for this server's directories, whose sizes change with their
+//! entries. So it is on only for a process whose work tree has no other directory. The two nodes are not in the node table.
+
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, ReplyData, ReplyOpen};
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use weir_gitdir::settings::{SERVED_DIRECTORY_NAME, SERVED_FILE_NAME};
+use weir_os::mount_table::MountTable;
+
+use super::Shared;
+use super::nodes::{Attributes, NodeId, ROOT};
+use super::requester::Requester;
+use super::volume::NodeStat;
+
+const DIRECTORY_NODE: NodeId = NodeId::MAX - 2;
+pub(super) const FILE_NODE: NodeId = NodeId::MAX - 1;
+/// By file handle. They have one length, since the kernel caches the size.
+const CONTENTS: [&[u8]; 2] = [
+    b"[core]\n\tuntrackedCache = no\n",
+    b"[core]\n\tuntrackedCache = on\n",
+];
+
+pub(super) fn find_served_node(parent: NodeId, name: &[u8]) -> Option<NodeStat> {
+    match parent {
+        ROOT if name == SERVED_DIRECTORY_NAME.as_bytes() => stat_served_node(DIRECTORY_NODE),
+        DIRECTORY_NODE if name == SERVED_FILE_NAME.as_bytes() => stat_served_node(FILE_NODE),
+        _ => None,
+    }
+}
+
+pub(super) fn stat_served_node(id: NodeId) -> Option<NodeStat> {
+    let (file_type, permissions) = match id {
+        DIRECTORY_NODE => (FileType::Directory, 0o111),
+        FILE_NODE => (FileType::RegularFile, 0o444),
+        _ => return None,
+    };
+    Some(NodeStat {
+        id,
+        file_type,
+        size: CONTENTS[0].len() as u64,
+        link_count: 1,
+        attributes: Attributes {
+            permissions,
+            user_id: 0,
+            group_id: 0,
+            modified: 0,
+            changed: 0,
+        },
+    })
+}
+
+pub(super) fn open_served_file(
+    shared: &Shared,
+    requester: Requester,
+    mode: OpenAccMode,
+    reply: ReplyOpen,
+) {
+    if mode != OpenAccMode::O_RDONLY {
+        return reply.error(Errno::EACCES);
+    }
+    let is_exact = sees_only_served_directories(shared, requester) == Some(true);
+    let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
+    reply.opened(FileHandle(is_exact.into()), flags);
+}
+
+pub(super) fn read_served_file(handle: FileHandle, offset: u64, length: u32, reply: ReplyData) {
+    let content = CONTENTS[usize::from(handle.0 == 1)];
+    let rest = content.get(offset as usize..).unwrap_or_default();
+    reply.data(&rest[..rest.len().min(length as usize)]);
+}
+
+/// git reads its configuration in the root of its work tree. Returns `None` if `/proc` does not show `requester`.
+fn sees_only_served_directories(shared: &Shared, requester: Requester) -> Option<bool> {
+    // These flags make no request to any server.
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT;
+    let path = format!("/proc/{}/cwd", requester.0);
+    let directory = statx(CWD, path, flags, StatxFlags::INO | StatxFlags::MNT_ID).ok()?;
+    let device = (directory.stx_dev_major, directory.stx_dev_minor);
+    if directory.stx_ino != ROOT || shared.device.get() != Some(&device) {
+        return Some(false);
+    }
+    let table = MountTable::parse(&fs::read(format!("/proc/{}/mountinfo", requester.0)).ok()?)?;
+    let masked_paths =
+        table.list_masked_paths(table.find_mount_point(directory.stx_mnt_id)?, false);
+    let nodes = &shared.volume.state.lock().table;
+    let is_harmless = |path: &Path| {
+        let (id, is_found) = nodes.resolve_path(path.as_os_str().as_bytes());
+        // Only a file can be mounted on a file, and git does not list `.weir` or `.git`.
+        (is_found && nodes.get(id).is_ok_and(|node| !node.content.is_directory()))
+            || (path.iter().next()).is_some_and(|name| name == ".weir" || name == ".git")
+    };
+    Some(masked_paths.iter().all(|path| is_harmless(path)))
+}
