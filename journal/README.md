@@ -43,7 +43,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [faults-and-final-answers](design/faults-and-final-answers.md) | Final answers under faults |
 | [feed-and-lanes](design/feed-and-lanes.md) | Feeding 250 leaves from a hub, beside 1 GB pushes |
 | [finding-changes](design/finding-changes.md) | Finding what changed |
-| [fsmonitor](design/fsmonitor.md) | git's fsmonitor hook, and why there is no untracked cache |
+| [fsmonitor](design/fsmonitor.md) | git's fsmonitor hook |
+| [untracked-cache](design/untracked-cache.md) | Why only a mounted tree gives git an untracked cache, and how its server decides |
 | [finding-damage](design/finding-damage.md) | Damage that nobody was told of |
 | [fleet-on-machines](design/fleet-on-machines.md) | The fleet workload on real machines |
 | [fleet-workload](design/fleet-workload.md) | The fleet workload |

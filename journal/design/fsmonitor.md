@@ -1,4 +1,4 @@
-# git's fsmonitor hook and untracked cache
+# git's fsmonitor hook
 
 ## Problem
 
@@ -34,30 +34,14 @@ So the daemon sends two lists: the paths that have changed since the token, and 
 list joins the first. The hook names each entry and each cached directory at or below them. git caches nothing in a directory that it ignores, so that costs nothing. Each token is issued once, so the hook can tell that the file is the index that git has loaded.
 It names entries one by one, since git before 2.31 does not know `DIR/`.
 
-weir's own UNTR, since removed, had only directories without any untracked name. Those are right under any rules, flags and location, so the header can be copied from git's last index, with a sandbox's path in it.
-
 ## Wrong guesses
 
 - **"If the daemon is dead, the hook should fail."** git then checks its untracked cache by the directories' times, in whole seconds. A file created in the second of a `git status` is missed once a later `git add` has rewritten the index.
   That is git's own fault, but weir turned the cache on. So the hook names everything instead, which costs about 75 ms more. For the same reason a linked worktree, where the hook is absent, gets none of the settings.
 - **"A user who turns the hook off accepts that fault."** Agent harnesses pass `-c core.fsmonitor=false` to every command, and the hook cannot read a split index or one of version 4.
-  An independent tester (a model) showed a new file that was then omitted for good. So weir now sets [no untracked cache](#no-untracked-cache).
+  An independent tester (a model) showed a new file that was then omitted for good. So only a mounted tree has [that cache](untracked-cache.md).
 - **"The hook works wherever git does."** git 2.56 takes FUSE for a network file system, and refuses any monitor with a warning. `fsmonitor.allowRemote` ends that.
 - **"A mount in the caller's view must fail the hook."** Sandboxes mask files all the time. The mount points count as unobserved instead, and a hash of them is in the token, so that git outside does not trust what git inside has cached.
-
-## No untracked cache
-
-No setting makes git's untracked cache depend on the hook, and without the hook it is not exact. The first `git status` after a checkout, in ms, with 60,000 files on two cores of a busy machine:
-
-| Design | Plain | Mounted | Verdict |
-|---|---|---|---|
-| The cache in both kinds: commit "Write the FSMN and UNTR extensions of git's index" | 86 to 119 | 70 to 106, with the racy rewrite | Omits a new file without the hook |
-| Only in mounted trees, whose directories report the microseconds of their ctime as their size: commit "Give git an untracked cache only where it is exact without the hook" | 179 | 43 to 49 | Still omits one in a directory that is mounted into the tree |
-| **None** | As above | Not measured: git lists 5,000 directories through FUSE | Chosen, since speed may not cost a right answer |
-
-On a quiet machine, the first design took 49 to 94 ms in a plain tree and 29 to 41 in a mounted one.
-
-Not tried: serve the included configuration file through the mount's server, uncached, and turn the cache on only for a process whose mount namespace has no foreign mount below the root.
 
 ## The program
 

@@ -6,6 +6,6 @@
 
 **Cause.** weir had turned git's untracked cache on. Without a monitor, git checks that by each directory's size and its times in whole seconds.
 
-**Fix and cost.** weir [no longer turns that cache on](../../design/fsmonitor.md#no-untracked-cache), so every `git status` lists every directory.
+**Fix and cost.** weir turns that cache on [only where it is exact](../../design/untracked-cache.md), so `git status` lists every directory of a plain tree.
 
 **Tests.** `new_file_in_the_second_of_a_status_is_listed_without_the_hook` and `new_file_under_a_mount_in_a_mounted_tree_is_listed_without_the_hook`.

@@ -1,0 +1,49 @@
+# git's untracked cache
+
+## Problem
+
+Without the cache, `git status` lists every directory. In a mounted tree of 60,000 files that is 5,000 listings through FUSE: 400 to 540 ms of a shared handoff of 520 to 670, where the target is 250.
+
+With it, git can be wrong. If it runs without the [hook](fsmonitor.md), it validates a cached listing by the directory's size, inode and times, in whole seconds. A file that is created in the second of a `git status` is then
+omitted for good, once a later command has rewritten the index. Agent harnesses pass `-c core.fsmonitor=false`, and an independent tester (a model) showed that omission.
+
+## Options
+
+The first `git status` after a checkout, in ms, on two cores:
+
+| Design | Plain | Mounted | Verdict |
+|---|---|---|---|
+| The cache in both kinds: commit "Write the FSMN and UNTR extensions of git's index" | 49 to 94 | 29 to 41 | Omits a new file without the hook |
+| Only in mounted trees, whose directories report the microseconds of their ctime as their size: commit "Give git an untracked cache only where it is exact without the hook" | 179 | 43 to 49 | Still omits one in a directory that is mounted into the tree |
+| None: commit "Give git no untracked cache" | 179 | 400 to 540 | Right, and most of a handoff |
+| **Those sizes, and the tree's server decides for each process** | 179 | See [the figures](../../docs/performance/git-directory.md) | Chosen |
+
+These were rejected from git's `dir.c`, `read-cache.c` and `fsmonitor.c`, without a prototype. Each was meant for plain trees:
+
+| Idea | Why it fails |
+|---|---|
+| Stat data that never matches | weir writes that. But git replaces it in every directory that it lists, and `git status` writes that back |
+| `core.untrackedCache=keep` | git still updates a cache that exists. Without the hook it always rewrites the index, to drop FSMN |
+| An extension that only the hook makes usable | git has parsed the whole index before it runs the hook. Afterwards it reads only the ignore rules, and whatever the hook changes there, the next git sees too |
+| A `post-index-change` hook that removes git's listings | Harnesses and husky set `core.hooksPath` |
+| The daemon removes them, or touches each changed directory a second later | It is wrong while the daemon is dead, paused or late |
+| Directory times in the future, which git takes as racy | Each change of a directory resets them |
+
+So a plain tree has no cache. git's development branch can compare nanoseconds, which would make the cache exact on a file system with fine-grained times.
+
+## The switch
+
+`.git/weir/fsmonitor.config` sets `core.untrackedCache=false`, and then includes a file of the tree's server. That is uncached, and says `on` if the reader's current directory is the root, and its mount table has no foreign directory below it.
+git reads its configuration before the index, and discards the cache if it is off. So a copy, another work tree, an older server and a reader that `/proc` does not show all get none. A masked file changes no listing, and is allowed.
+
+| Choice | Reason |
+|---|---|
+| The name `.gIt` | A commit that could hold the name could inject git settings into a copy of the tree. git and weir both refuse this one. Tools probe for case folding with `.GIT` |
+| A directory with a file | In a copy on a file system that folds case, `.gIt` is `.git`, and git fails on an include that is a directory |
+| A path relative to `.git` | `/proc/self/cwd` would let any directory supply settings to `git --git-dir` |
+| `true`, not `keep` | With `keep`, git warns in each command at another path. The price is one rewrite of the index after each checkout, if git lists any directory, as beside build outputs |
+
+## The header
+
+git discards a cache whose header names another path of the work tree, or other global excludes. That status took 850 ms, and a new sandbox's first one is part of a handoff. The daemon cannot know where a sandbox will mount its tree.
+So it writes the path that the tree's hook last reported, or else that of the previous index, or else the path at which the last new tree's git ran, if that was not the host's. A wrong guess costs that time once.
