@@ -47,6 +47,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [untracked-cache](design/untracked-cache.md) | Why only a mounted tree gives git an untracked cache, and how its server decides |
 | [finding-damage](design/finding-damage.md) | Damage that nobody was told of |
 | [fleet-on-machines](design/fleet-on-machines.md) | The fleet workload on real machines |
+| [where-the-time-goes](design/where-the-time-goes.md) | A handoff at full size: its limit, its phases, and why the slowest are slow |
 | [fleet-workload](design/fleet-workload.md) | The fleet workload |
 | [following](design/following.md) | How 250 leaves follow one hub |
 | [full-replica-handoff](design/full-replica-handoff.md) | The handoff between 3,000 full replicas |

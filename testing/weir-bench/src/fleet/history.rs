@@ -12,6 +12,8 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 use weir_format::{FileState, Kind, LandingTerm, Manifest, ManifestHeader, Mode, Record};
 use weir_history::{Change, Tree};
+use weir_landing::build_closing_manifest;
+use weir_store::ManifestInfo;
 
 use crate::store_scale::history::{PATH_COUNT, make_blob_content, make_path, write_history};
 use crate::workload::make_random;
@@ -79,10 +81,22 @@ impl Generator {
             self.tips.pop_front();
         }
 
-        let mut header = self.make_header(&source.layers()[0].header().branch, &[&source]);
-        header.closed = true;
-        header.mark_source_landed();
-        self.manifests.push(Manifest::build(&header, [])?);
+        // A new leader closes each source again that lacks exactly this manifest.
+        let head = &source.layers()[0];
+        let head_info = ManifestInfo {
+            id: head.id(),
+            branch: head.header().branch.clone(),
+            time_microseconds: head.header().time_microseconds,
+            parents: Vec::new(),
+            closed: false,
+            ordinal: 0,
+            timeline_checksum: 0,
+            timeline_hash: None,
+            generation: 0,
+            has_complete_history: true,
+        };
+        self.manifests
+            .push(build_closing_manifest(&head_info, true)?);
         Ok((
             std::mem::take(&mut self.blobs),
             std::mem::take(&mut self.manifests),
