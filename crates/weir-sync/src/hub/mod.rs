@@ -94,6 +94,7 @@ pub(crate) enum HubOutput {
         result: Result<Listing, StoreError>,
     },
     DeltasEncoded(deltas::EncodedReply),
+    CloneCacheWarmed(Option<deltas::ChainIds>),
     LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
     /// The tokens that are past their quota.
     QuotasCounted(BTreeSet<String>),
@@ -395,6 +396,7 @@ impl Hub {
             HubOutput::DeltasEncoded(reply) => {
                 self.deltas.finish_job(replica, &mut self.listings, reply)
             }
+            HubOutput::CloneCacheWarmed(chain_ids) => self.deltas.finish_warming(chain_ids),
             HubOutput::LostBatchesRead(result) => self.lost_batches.finish_job(replica, result),
             HubOutput::QuotasCounted(tokens) => self.quotas.finish_count(tokens),
             HubOutput::ReadProbed(result) => self.read_probe.finish_job(replica, result),

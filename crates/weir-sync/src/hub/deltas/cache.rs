@@ -1,6 +1,7 @@
 //! The caches of bounded size that jobs share.
 
 use std::hash::Hash;
+use std::sync::atomic::AtomicBool;
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -20,6 +21,8 @@ pub(super) struct Caches {
     /// By blob and base.
     pub deltas: SharedCache<(Id, Id), Record>,
     pub cloned_blobs: CloneCache,
+    /// Whether a clone or a jump has used `cloned_blobs`.
+    pub has_served_bulk: AtomicBool,
     /// By manifest and bases.
     pub patches: SharedCache<(Id, Vec<Id>), ManifestPatch>,
     pub replies: SharedCache<ReplyKey, Reply>,
@@ -31,6 +34,7 @@ impl Default for Caches {
             manifests: SharedCache::new(64 << 20),
             deltas: SharedCache::new(32 << 20),
             cloned_blobs: CloneCache::new(384 << 20),
+            has_served_bulk: AtomicBool::new(false),
             patches: SharedCache::new(8 << 20),
             replies: SharedCache::new(16 << 20),
         }

@@ -3,6 +3,7 @@
 //! A clone's 12 jobs read every entry once, so an order of use would only make them contend
 //! (journal/design/scoped-clones.md). An entry has only the period of its last use, which a read rarely changes.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use foldhash::HashMap;
@@ -13,10 +14,8 @@ use super::cache::ENTRY_OVERHEAD_BYTES;
 
 /// A period ends whenever this fraction of the capacity has been inserted.
 const PERIOD_DIVISOR: usize = 32;
-/// A full cache keeps what was used in this many periods before the current one.
-const KEPT_PERIOD_COUNT: usize = 2;
-/// It is emptied if that frees less than this fraction, so that a scan of all entries stays rare.
-const MIN_FREED_DIVISOR: usize = 16;
+/// A full cache evicts whole periods, oldest first, until this fraction is free. A scan of all entries then stays rare.
+const FREED_DIVISOR: usize = 8;
 
 pub(super) struct CloneCache {
     capacity_bytes: usize,
@@ -47,14 +46,16 @@ impl Contents {
     }
 
     fn evict_unused(&mut self, max_kept_bytes: usize) {
-        let first_period = self.period.saturating_sub(KEPT_PERIOD_COUNT);
-        (self.entries).retain(|_, (_, period)| *period.get_mut() >= first_period);
-        let records = self.entries.values().map(|(record, _)| record);
-        self.size_bytes = records.map(count_entry_bytes).sum();
-        if self.size_bytes > max_kept_bytes {
-            self.entries.clear();
-            self.size_bytes = 0;
+        let mut period_bytes = BTreeMap::<usize, usize>::new();
+        for (record, period) in self.entries.values_mut() {
+            *period_bytes.entry(*period.get_mut()).or_default() += count_entry_bytes(record);
         }
+        while self.size_bytes > max_kept_bytes
+            && let Some((_, evicted_bytes)) = period_bytes.pop_first()
+        {
+            self.size_bytes -= evicted_bytes;
+        }
+        (self.entries).retain(|_, (_, period)| period_bytes.contains_key(period.get_mut()));
     }
 }
 
@@ -100,7 +101,7 @@ impl CloneCache {
             return;
         }
         if contents.size_bytes + entry_bytes > self.capacity_bytes {
-            contents.evict_unused(self.capacity_bytes - self.capacity_bytes / MIN_FREED_DIVISOR);
+            contents.evict_unused(self.capacity_bytes - self.capacity_bytes / FREED_DIVISOR);
         }
         let entry = (record, contents.period.into());
         contents.entries.insert(entry.0.id, entry);
@@ -149,6 +150,9 @@ mod tests {
         cache.insert(make_record(ENTRY_COUNT, Encoding::Raw));
         assert_eq!(list_numbers(&cache, 1), [0, 1]);
         assert_eq!(cache.get(Id([2; 32])), None);
+        assert!(
+            (ENTRY_COUNT / 4..=ENTRY_COUNT).all(|number| cache.get(Id([number; 32])).is_some())
+        );
     }
 
     #[test]

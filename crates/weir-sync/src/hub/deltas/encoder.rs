@@ -1,5 +1,7 @@
 //! Choosing the records of a reply, given what the leaf has.
 
+use std::sync::atomic::Ordering;
+
 use foldhash::HashSet;
 use weir_format::limits::MAX_DECODED_BATCH_BYTES;
 use weir_format::{Id, Kind, Manifest, Record, Reference};
@@ -178,10 +180,11 @@ impl<'a> ReplyEncoder<'a> {
         &mut self,
         files: &[(Reference, Vec<u8>)],
     ) -> Result<usize, StoreError> {
-        if files.len() >= self.tuning.min_jump_file_count
-            && !self.known.get_nearest_links().is_empty()
-        {
-            return self.add_jump_files(files);
+        if files.len() >= self.tuning.min_jump_file_count {
+            self.caches.has_served_bulk.store(true, Ordering::Relaxed);
+            if !self.known.get_nearest_links().is_empty() {
+                return self.add_jump_files(files);
+            }
         }
         let mut count = 0;
         loop {

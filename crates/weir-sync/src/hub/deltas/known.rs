@@ -33,23 +33,28 @@ pub(super) struct KnownManifests<'a> {
     ancestor_chain_length: Option<usize>,
 }
 
-fn get_blob_id(entry: Entry<'_>) -> Option<Id> {
+pub(super) fn get_blob_id(entry: Entry<'_>) -> Option<Id> {
     let content = entry.file?.content;
     (content.kind == Kind::Blob).then_some(content.id)
 }
 
 impl<'a> KnownManifests<'a> {
+    /// Returns those of a leaf that has none.
+    pub(super) fn new(store: &'a Store, caches: &'a Caches) -> Self {
+        Self {
+            store,
+            caches,
+            links: Vec::new(),
+            ancestor_chain_length: None,
+        }
+    }
+
     pub(super) fn load(
         store: &'a Store,
         caches: &'a Caches,
         fetch: &DeltaFetch,
     ) -> Result<Self, StoreError> {
-        let mut known = Self {
-            store,
-            caches,
-            links: Vec::new(),
-            ancestor_chain_length: None,
-        };
+        let mut known = Self::new(store, caches);
         if let DeltaTarget::Manifest(id) = fetch.target
             && !fetch.recent_prefixes.is_empty()
         {

@@ -6,6 +6,7 @@ mod clone_cache;
 mod encoder;
 mod jumps;
 mod known;
+mod warming;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use weir_store::{Presence, Store, StoreError};
 
 use self::cache::Caches;
 use self::encoder::ReplyEncoder;
+use self::warming::CacheWarmer;
+pub(super) use self::warming::ChainIds;
 use super::HubOutput;
 use super::listings::{Listings, Requester};
 use crate::replica::Replica;
@@ -37,6 +40,7 @@ pub(super) struct DeltaServer {
     /// For each reply that a job is encoding, the leaves that have asked for it since.
     joined: BTreeMap<ReplyKey, Vec<Requester>>,
     early_fetches: Vec<EarlyFetch>,
+    warmer: CacheWarmer,
 }
 
 /// A fetch of a manifest that was stored and not among the first `visible_count` visible ones.
@@ -124,6 +128,7 @@ impl DeltaServer {
 
     /// Tries the early fetches again after the timeline has grown, and for the last time at their deadlines.
     pub(super) fn poll(&mut self, replica: &mut Replica) {
+        self.warmer.poll(replica, &self.caches);
         for early in std::mem::take(&mut self.early_fetches) {
             let deadline = Some(early.deadline).filter(|&deadline| deadline > replica.now);
             if deadline.is_some() && early.visible_count == replica.store.get_visible_count() {
@@ -188,6 +193,10 @@ impl DeltaServer {
             })
             .into()
         });
+    }
+
+    pub(super) fn finish_warming(&mut self, chain_ids: Option<ChainIds>) {
+        self.warmer.finish_job(chain_ids);
     }
 
     pub(super) fn finish_job(

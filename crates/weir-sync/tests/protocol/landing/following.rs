@@ -1,8 +1,10 @@
 //! How scoped leaves follow a tip that keeps moving.
 
+use weir_format::Record;
+use weir_store::disk::Disk;
 use weir_sync::{Request, Response, Scope};
 
-use crate::support::{Cluster, seconds};
+use crate::support::{Cluster, make_blob, make_manifest, seconds};
 
 fn start_follower(cluster: &mut Cluster, name: &str, hub: &str) {
     cluster.start_leaf_with(name, hub, |options| {
@@ -73,4 +75,45 @@ fn a_long_wait_does_not_make_a_follower_leave_a_hub_that_has_nothing_to_send() {
     cluster.begin_request("leaf", Request::WaitUntilVisible { id });
     cluster.run_for(seconds(10.0));
     assert_eq!(cluster.get_status("leaf").counters.failover_count, 0);
+}
+
+#[test]
+fn a_hub_that_has_served_a_clone_caches_later_landings_before_the_next_one() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let mut records = Vec::from_iter((1000..1200).map(|seed| make_blob(seed, 100)));
+    let references = Vec::from_iter(records.iter().map(Record::reference));
+    records.push(make_manifest("large", &[root], Some(root), &references));
+    cluster.push_to_hub("hub-a", &records).unwrap();
+    let tip = cluster.land("hub-a", records[200].id).0;
+    start_follower(&mut cluster, "first", "hub-c");
+    cluster.run_for(seconds(2.0));
+    let records @ [blob, source] = &cluster.make_task(tip, 100);
+    cluster.push_to_hub("hub-a", records).unwrap();
+    cluster.land("hub-a", source.id);
+    cluster.run_for(seconds(3.0));
+
+    // A hub that reads the blob from its disk now has to repair it.
+    let disk = cluster.network.get_node("hub-c").disk.clone();
+    disk.write_back();
+    let offsets = disk.list().unwrap().into_iter().filter_map(|name| {
+        let content = disk.read_file(&name).unwrap();
+        let offset = content
+            .windows(100)
+            .position(|bytes| blob.payload == bytes)?;
+        disk.flip_bit(&name, offset as u64, 0).ok()
+    });
+    assert_eq!(offsets.count(), 1);
+    start_follower(&mut cluster, "second", "hub-c");
+    assert!(
+        cluster
+            .get_store("second")
+            .read_blob(blob.id)
+            .unwrap()
+            .is_some()
+    );
+    assert_eq!(cluster.get_store("hub-c").list_damaged(None, 1), []);
+    assert_eq!(
+        cluster.get_status("hub-c").counters.repaired_artifact_count,
+        0
+    );
 }
