@@ -33,9 +33,9 @@ const RUN_TIMEOUT: Duration = Duration::from_secs(3600);
 const HUB_COUNT: usize = 3;
 const HUB_CORE_COUNT: usize = 8;
 const RECEIVER_CORE_COUNT: usize = 2;
-const RECEIVER_HUB: &str = "hub-2";
+const RECEIVER_HUB_NUMBER: usize = 2;
 const CONCURRENT_TASK_COUNT: usize = 16;
-/// The landings between two stale leaves, as a fraction of `--landings`. No two then share their bases.
+/// The landings between two stale leaves, as a fraction of `--landings`. Only those that are cloned together share their bases.
 const STALENESS_STEP_DIVISOR: u64 = 30;
 
 /// Shapes the run.
@@ -53,6 +53,9 @@ pub(crate) struct Arguments {
     /// The stale leaves, and the clones, to time one after another
     #[arg(long, default_value_t = 3)]
     receivers: usize,
+    /// Start a stale leaf every this many seconds instead, on all hubs and the other cores in turn, and time no clone
+    #[arg(long)]
+    interval: Option<f64>,
     /// The seed of the tree and the tasks
     #[arg(long)]
     seed: u64,
@@ -63,7 +66,8 @@ struct ReceiverReport {
     kind: &'static str,
     checkout_ms: f64,
     git_status_ms: f64,
-    /// Of the busiest hub, until the checkout. A leaf may fetch from another than its own.
+    /// Of the busiest hub, until the checkout. A leaf may fetch from another than its own. With `--interval` it
+    /// includes the work for other leaves.
     hub_cpu_ms: f64,
     store_mb: u64,
 }
@@ -122,52 +126,77 @@ impl Repository {
     }
 }
 
-/// Runs commands on the receivers' cores.
-struct Receivers<'a> {
-    weir: Weir,
+/// A leaf to clone and to time.
+struct Receiver<'a> {
+    weir: &'a Weir,
+    root: PathBuf,
     cores: &'a [usize],
+    hub_number: usize,
     cluster_directory: &'a Path,
     config: &'a ClientConfig,
 }
 
-impl Receivers<'_> {
-    fn clone_tree(&self, root: &Path) -> Result<()> {
-        let (root, scope) = (root.to_string_lossy(), ["--branch", "main", "--depth", "1"]);
-        let arguments = ["clone", "client.toml", &root, "--hub", RECEIVER_HUB];
-        let arguments = [&arguments[..], &scope].concat();
+impl Receiver<'_> {
+    fn clone_tree(&self) -> Result<()> {
+        let (root, hub) = (
+            self.root.to_string_lossy(),
+            format!("hub-{}", self.hub_number),
+        );
+        let arguments = ["clone", "client.toml", &root, "--hub", &hub];
+        let arguments = [&arguments[..], &["--branch", "main", "--depth", "1"]].concat();
         self.weir.run(self.cluster_directory, &arguments).map(drop)
     }
 
-    /// Times `check_out`, and a `git status` in `root` after it.
-    fn time_receiver(
+    /// Confines the calling thread, and times `check_out` and a `git status` after it from `start_time`.
+    fn time_checkout(
         &self,
         kind: &'static str,
-        root: &Path,
-        check_out: impl FnOnce() -> Result<()> + Send,
+        start_time: Instant,
+        check_out: impl FnOnce() -> Result<()>,
     ) -> Result<ReceiverReport> {
-        let read_hub_times = || read_cpu_times(self.cluster_directory, self.config);
-        let measure = || {
-            confine_to_cores(self.cores.iter().copied())?;
-            rustix::fs::syncfs(fs::File::open(self.cluster_directory)?)?;
-            let (start_hub_times, start_time) = (read_hub_times()?, Instant::now());
-            check_out()?;
-            let checkout_ms = to_milliseconds(start_time.elapsed()).round();
-            let hub_times = read_hub_times()?.into_iter().zip(start_hub_times);
-            let hub_time = hub_times.map(|(end, start)| end - start).max();
-            let hub_cpu_ms = to_milliseconds(hub_time.unwrap_or_default()).round();
-            let status = read_output(build_git_command(root).args(["status", "--porcelain"]))?;
-            let git_status_ms = to_milliseconds(start_time.elapsed()).round();
-            ensure!(status.is_empty(), "git status lists changes in {root:?}");
-            Ok(ReceiverReport {
-                kind,
-                checkout_ms,
-                git_status_ms,
-                hub_cpu_ms,
-                store_mb: measure_stored_bytes(&root.join(".weir/store")) / 1_000_000,
-            })
-        };
-        std::thread::scope(|scope| scope.spawn(measure).join().expect("it does not panic"))
+        let (root, read_hub_times) = (&self.root, || {
+            read_cpu_times(self.cluster_directory, self.config)
+        });
+        confine_to_cores(self.cores.iter().copied())?;
+        std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
+        let start_hub_times = read_hub_times()?;
+        check_out()?;
+        let checkout_ms = to_milliseconds(start_time.elapsed()).round();
+        let hub_times = read_hub_times()?.into_iter().zip(start_hub_times);
+        let hub_time = hub_times.map(|(end, start)| end - start).max();
+        let hub_cpu_ms = to_milliseconds(hub_time.unwrap_or_default()).round();
+        let status = read_output(build_git_command(root).args(["status", "--porcelain"]))?;
+        let git_status_ms = to_milliseconds(start_time.elapsed()).round();
+        ensure!(status.is_empty(), "git status lists changes in {root:?}");
+        Ok(ReceiverReport {
+            kind,
+            checkout_ms,
+            git_status_ms,
+            hub_cpu_ms,
+            store_mb: measure_stored_bytes(&root.join(".weir/store")) / 1_000_000,
+        })
     }
+}
+
+/// Syncs the disk, and then times `check_out` for each of `receivers`, which start `interval` apart.
+fn time_receivers(
+    kind: &'static str,
+    receivers: &[Receiver<'_>],
+    interval: Duration,
+    check_out: impl Fn(&Receiver<'_>) -> Result<()> + Sync,
+) -> Result<Vec<ReceiverReport>> {
+    rustix::fs::syncfs(fs::File::open(receivers[0].cluster_directory)?)?;
+    let (start_time, check_out) = (Instant::now(), &check_out);
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..).zip(receivers).map(|(index, receiver)| {
+            let start_time = start_time + interval * index;
+            scope.spawn(move || receiver.time_checkout(kind, start_time, || check_out(receiver)))
+        }));
+        (threads
+            .into_iter()
+            .map(|thread| thread.join().expect("it does not panic")))
+        .collect()
+    })
 }
 
 fn signal_daemon(root: &Path, signal: Signal) -> Result<()> {
@@ -191,12 +220,6 @@ fn run_worker(arguments: &Arguments, directory: &Path) -> Result<()> {
     let cluster = LocalCluster::start(&weir, &cluster_directory, HUB_COUNT)?;
     confine_to_cores(cores.iter().copied())?;
     let config = ClientConfig::load(&cluster.get_client_config())?;
-    let receivers = Receivers {
-        weir,
-        cores: &cores[cores.len().saturating_sub(RECEIVER_CORE_COUNT)..],
-        cluster_directory: &cluster_directory,
-        config: &config,
-    };
     let runtime = Runtime::new()?;
     let generator = TaskGenerator {
         tree: TaskTree::new(arguments.seed, arguments.files)?,
@@ -212,38 +235,64 @@ fn run_worker(arguments: &Arguments, directory: &Path) -> Result<()> {
         task_count: AtomicU64::new(0),
     };
     let checker = &mut Checker::new(repository.model.clone(), record);
-    let list_roots = |name: &str| {
-        Vec::from_iter(
-            (0..arguments.receivers).map(|index| directory.join(format!("{name}-{index}"))),
-        )
+    let interval = (arguments.interval.map(Duration::try_from_secs_f64)).transpose()?;
+    let mut core_sets = Vec::from_iter(cores.rchunks(RECEIVER_CORE_COUNT));
+    let max_set_count = cores.len().saturating_sub(HUB_CORE_COUNT) / RECEIVER_CORE_COUNT;
+    core_sets.truncate(interval.map_or(1, |_| max_set_count.max(1)));
+    let list_receivers = |name: &str| {
+        Vec::from_iter((0..arguments.receivers).map(|index| Receiver {
+            weir: &weir,
+            root: directory.join(format!("{name}-{index}")),
+            cores: core_sets[index % core_sets.len()],
+            hub_number: interval.map_or(RECEIVER_HUB_NUMBER, |_| index % HUB_COUNT + 1),
+            cluster_directory: &cluster_directory,
+            config: &config,
+        }))
     };
 
     repository.land_tasks(checker, arguments.landings)?;
-    for root in list_roots("stale") {
+    let stale_receivers = list_receivers("stale");
+    for receivers in stale_receivers.chunks(core_sets.len()) {
         repository.land_tasks(checker, arguments.landings / STALENESS_STEP_DIVISOR)?;
-        receivers.time_receiver("set-up", &root, || receivers.clone_tree(&root))?;
-        // A daemon stops following only after five idle minutes.
-        signal_daemon(&root, Signal::STOP)?;
+        time_receivers("set-up", receivers, Duration::ZERO, |leaf| {
+            leaf.clone_tree()
+        })?;
+        for receiver in receivers {
+            // A daemon stops following only after five idle minutes.
+            signal_daemon(&receiver.root, Signal::STOP)?;
+        }
     }
     repository.land_tasks(checker, arguments.landings)?;
     let tip = repository.model.read().tree.id();
     let tip = tip.context("main has no tip")?.to_string();
 
-    let print_report = |root: &Path, report: ReceiverReport| {
-        repository.check_files(root)?;
-        println!("{}", serde_json::to_string(&report)?);
-        receivers.weir.run(root, &["daemon", "stop"]).map(drop)
+    let print_reports = |receivers: &[Receiver<'_>], reports: Vec<ReceiverReport>| {
+        for (Receiver { root, .. }, report) in receivers.iter().zip(reports) {
+            repository.check_files(root)?;
+            println!("{}", serde_json::to_string(&report)?);
+            weir.run(root, &["daemon", "stop"])?;
+        }
+        anyhow::Ok(())
     };
-    for root in list_roots("stale") {
-        let report = receivers.time_receiver("stale", &root, || {
-            signal_daemon(&root, Signal::CONT)?;
-            receivers.weir.run(&root, &["checkout", &tip]).map(drop)
-        })?;
-        print_report(&root, report)?;
+    let resume_leaf = |receiver: &Receiver<'_>| {
+        signal_daemon(&receiver.root, Signal::CONT)?;
+        weir.run(&receiver.root, &["checkout", &tip]).map(drop)
+    };
+    for receivers in stale_receivers.chunks(interval.map_or(1, |_| usize::MAX)) {
+        let reports = time_receivers(
+            "stale",
+            receivers,
+            interval.unwrap_or_default(),
+            resume_leaf,
+        )?;
+        print_reports(receivers, reports)?;
     }
-    for root in list_roots("clone") {
-        let report = receivers.time_receiver("clone", &root, || receivers.clone_tree(&root))?;
-        print_report(&root, report)?;
+    for receivers in list_receivers("clone")
+        .chunks(1)
+        .filter(|_| interval.is_none())
+    {
+        let reports = time_receivers("clone", receivers, Duration::ZERO, |leaf| leaf.clone_tree())?;
+        print_reports(receivers, reports)?;
     }
     println!("{}", describe_environment(directory)?);
     Ok(())
