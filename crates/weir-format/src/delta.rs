@@ -158,9 +158,16 @@ impl SharedRanges {
 
 /// The bytes that one instruction yields.
 #[derive(Clone, Copy)]
-enum Piece<'a> {
+pub enum Piece<'a> {
+    /// Bytes of the delta.
     Literal(&'a [u8]),
-    Copy { offset: usize, length: usize },
+    /// Bytes of the base.
+    Copy {
+        /// Their offset in the base.
+        offset: usize,
+        /// Their count.
+        length: usize,
+    },
 }
 
 impl<'a> Piece<'a> {
@@ -191,7 +198,7 @@ impl<'a> Piece<'a> {
 
 /// Calls `visit` with each piece of `delta`. All lie within the base, and together within `target_length`.
 #[inline]
-fn visit_pieces<'a>(
+pub fn visit_pieces<'a>(
     delta: &'a [u8],
     base_length: usize,
     target_length: usize,

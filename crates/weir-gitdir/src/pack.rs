@@ -1,9 +1,10 @@
-//! A pack that weir wrote: whole objects, a version 2 index, and a `.keep` file.
+//! A pack that weir wrote: whole objects and deltas on its own blobs, a version 2 index, and a `.keep` file.
 //!
 //! The `.keep` file stops `git gc` from rewriting the pack. git never reads it, so it also holds the pack's [`BlobMap`].
 //! A pack is written without an fsync, and becomes read-only after one. So only a writable pack can be damaged by a power loss.
 
 mod blob_map;
+mod deltas;
 mod encoding;
 mod writer;
 
@@ -19,6 +20,7 @@ use gix_hash::ObjectId;
 use weir_os::files::allow_absence;
 
 pub(crate) use self::blob_map::BlobMap;
+pub(crate) use self::deltas::{BasePacks, DeltaEntries};
 pub(crate) use self::encoding::{
     apply_delta, encode_blob, encode_stored_entry, inflate_stream, read_entry,
 };

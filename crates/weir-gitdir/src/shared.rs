@@ -3,6 +3,8 @@
 //! Unlike alternates, links leave each `.git` whole when it is copied, moved or mounted alone, and let the leaf delete
 //! a pack without knowing what the trees use.
 
+#[cfg(test)]
+mod delta_tests;
 mod follower;
 mod linking;
 #[cfg(test)]
@@ -17,8 +19,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
+use gix_object::Kind;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use weir_format::{Id, Reference};
+use weir_format::{Id, Record, Reference};
 use weir_history::History;
 use weir_os::files::sync_directory;
 use weir_os::threads::map_parallel;
@@ -27,8 +30,8 @@ pub use self::follower::PackFollower;
 use self::linking::MountClone;
 use crate::Result;
 use crate::files::delete_file;
-use crate::objects::choose_thread_count;
-use crate::pack::{Pack, PackWriter, encode_blob, write_contents};
+use crate::objects::{choose_thread_count, hash_object};
+use crate::pack::{BasePacks, DeltaEntries, Pack, PackWriter, encode_blob, write_contents};
 
 /// Fewer blobs than this cost too little to get a shared pack at once, unless it is the first.
 pub(crate) const MIN_PACK_BLOB_COUNT: usize = 256;
@@ -60,6 +63,10 @@ impl SharedState {
     pub(crate) fn find_blob(&self, id: Id) -> Option<(ObjectId, usize)> {
         let mut packs = self.packs.iter().enumerate();
         packs.find_map(|(index, pack)| Some((pack.blobs.find_git_id(id)?, index)))
+    }
+
+    fn count_packed_blobs(&self) -> usize {
+        (self.packs.iter().map(|pack| pack.blobs.get_rows().len())).sum()
     }
 
     fn contains(&self, id: Id) -> bool {
@@ -116,6 +123,11 @@ impl SharedPacks {
         *self.state.write() = SharedState::default();
     }
 
+    /// Whether a tree has needed many blobs. The [`PackFollower`] packs new ones only then.
+    pub fn is_in_use(&self) -> io::Result<bool> {
+        Ok(self.read_state()?.count_packed_blobs() >= MIN_PACK_BLOB_COUNT)
+    }
+
     /// Whether this process has added a pack.
     pub fn has_added_pack(&self) -> bool {
         self.has_added_pack.load(Ordering::Relaxed)
@@ -136,7 +148,7 @@ impl SharedPacks {
     /// Starts a pack, after any other that is being written.
     pub fn start_pack(&self) -> io::Result<NewSharedPack<'_>> {
         let lock = self.writer_lock.lock();
-        drop(self.read_state()?);
+        let base_packs = BasePacks::new(&self.read_state()?.packs);
         self.create_directory()?;
         let path = self.get_temporary_path();
         delete_file(&path)?;
@@ -145,6 +157,7 @@ impl SharedPacks {
         file.set_permissions(Permissions::from_mode(0o644))?;
         Ok(NewSharedPack {
             shared: self,
+            base_packs,
             writer: Mutex::new(PackWriter::new((file, path))?),
             _lock: TemporaryFileGuard(self, lock),
         })
@@ -203,25 +216,39 @@ impl Drop for TemporaryFileGuard<'_> {
 /// A shared pack that is being written.
 pub struct NewSharedPack<'a> {
     shared: &'a SharedPacks,
+    base_packs: BasePacks,
     writer: Mutex<PackWriter>,
     _lock: TemporaryFileGuard<'a>,
 }
 
 impl NewSharedPack<'_> {
-    /// Hashes and compresses those of `blobs` that no pack has, on all cores. After an error, drop the pack.
-    pub fn add_blobs(&self, blobs: &[(Id, impl AsRef<[u8]> + Sync)]) -> io::Result<()> {
-        let add_blob = |(): &mut (), (id, content): &(Id, _)| {
-            self.add_blob(*id, AsRef::<[u8]>::as_ref(content))
-        };
-        map_parallel(blobs, choose_thread_count(), || (), add_blob).map(drop)
+    /// Adds those of `blobs` that no pack has, on all cores. Each is a verified record with its content. After an
+    /// error, drop the pack.
+    pub fn add_blobs<'a>(
+        &self,
+        blobs: impl Iterator<Item = (&'a Record, &'a [u8])>,
+    ) -> io::Result<()> {
+        let blobs = Vec::from_iter(blobs);
+        let add_blob = |(): &mut (), &(record, content): &_| self.add_blob(record, content);
+        map_parallel(&blobs, choose_thread_count(), || (), add_blob).map(drop)
     }
 
-    fn add_blob(&self, id: Id, content: &[u8]) -> io::Result<()> {
+    fn add_blob(&self, record: &Record, content: &[u8]) -> io::Result<()> {
+        let id = record.id;
         if self.writer.lock().find_git_id(id).is_some() || self.shared.read_state()?.contains(id) {
             return Ok(());
         }
-        let (git_id, entry) = encode_blob(content)?;
-        self.writer.lock().add_blob_entry(id, git_id, &entry)
+        let Some(DeltaEntries { entry, bases }) = self.base_packs.encode_delta(record) else {
+            let (git_id, entry) = encode_blob(content)?;
+            return self.writer.lock().add_blob_entry(id, git_id, &entry);
+        };
+        let git_id = hash_object(Kind::Blob, content)?;
+        let mut writer = self.writer.lock();
+        // Each entry follows its base, and none replaces an earlier one, so there is no cycle.
+        for (base_id, base_entry) in bases.iter().rev() {
+            writer.add_entry(*base_id, base_entry)?;
+        }
+        writer.add_blob_entry(id, git_id, &entry)
     }
 
     /// Makes the pack available to the trees, without an fsync.

@@ -57,7 +57,8 @@ pub use types::{
     StoreStatus,
 };
 pub use verify::{
-    BlobContents, BlobSubscription, UnresolvedEntries, UnverifiedRecords, VerifiedRecords,
+    BlobSubscription, FetchedBlob, SubscriptionOptions, UnresolvedEntries, UnverifiedRecords,
+    VerifiedRecords,
 };
 pub use verify_log::{VerifyReport, verify_log};
 pub use writer::{BackgroundJob, DurableFrame, JobResult, StoreWriter, request_scrub_pass};

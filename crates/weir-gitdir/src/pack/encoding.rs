@@ -28,20 +28,23 @@ fn create_compressor(level: i32) -> Compressor {
     Compressor::new(CompressionLvl::new(level).expect("the level is valid"))
 }
 
-pub(super) fn encode_header(kind: Kind, length: u64) -> Vec<u8> {
-    let header = match kind {
+fn convert_kind(kind: Kind) -> Header {
+    match kind {
         Kind::Blob => Header::Blob,
         Kind::Tree => Header::Tree,
         Kind::Commit => Header::Commit,
         Kind::Tag => Header::Tag,
-    };
+    }
+}
+
+pub(super) fn encode_header(header: Header, length: u64) -> Vec<u8> {
     let mut output = Vec::new();
     (header.write_to(length, &mut output)).expect("a write to memory succeeds");
     output
 }
 
-fn encode_entry(compressor: &mut Compressor, kind: Kind, object: &[u8]) -> Vec<u8> {
-    let mut entry = encode_header(kind, object.len() as u64);
+fn encode_entry(compressor: &mut Compressor, header: Header, object: &[u8]) -> Vec<u8> {
+    let mut entry = encode_header(header, object.len() as u64);
     let offset = entry.len();
     entry.resize(offset + compressor.zlib_compress_bound(object.len()), 0);
     let length = compressor.zlib_compress(object, &mut entry[offset..]);
@@ -51,14 +54,21 @@ fn encode_entry(compressor: &mut Compressor, kind: Kind, object: &[u8]) -> Vec<u
 
 /// Returns the git id and the compressed entry of the file `content`.
 pub(crate) fn encode_blob(content: &[u8]) -> io::Result<(ObjectId, Vec<u8>)> {
-    let entry =
-        BLOB_COMPRESSOR.with_borrow_mut(|compressor| encode_entry(compressor, Kind::Blob, content));
+    let entry = BLOB_COMPRESSOR
+        .with_borrow_mut(|compressor| encode_entry(compressor, Header::Blob, content));
     Ok((hash_object(Kind::Blob, content)?, entry))
 }
 
 /// Returns an entry without compression. Half of a tree is ids, which do not compress.
 pub(crate) fn encode_stored_entry(kind: Kind, object: &[u8]) -> Vec<u8> {
-    STORING_COMPRESSOR.with_borrow_mut(|compressor| encode_entry(compressor, kind, object))
+    STORING_COMPRESSOR
+        .with_borrow_mut(|compressor| encode_entry(compressor, convert_kind(kind), object))
+}
+
+/// Returns the entry of `delta`, which is in git's format, without compression.
+pub(super) fn encode_stored_delta(base_id: ObjectId, delta: &[u8]) -> Vec<u8> {
+    let header = Header::RefDelta { base_id };
+    STORING_COMPRESSOR.with_borrow_mut(|compressor| encode_entry(compressor, header, delta))
 }
 
 /// Returns the `length` bytes that the zlib stream at the start of `input` holds.

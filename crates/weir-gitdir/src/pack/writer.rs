@@ -6,9 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_object::Kind;
+use gix_pack::data::entry::Header;
 use gix_zlib::Compression;
 use gix_zlib::stream::deflate;
 use parking_lot::Mutex;
@@ -16,8 +17,11 @@ use weir_format::{Id, Reference};
 use weir_history::History;
 use weir_os::threads::map_parallel;
 
+use super::deltas::{MAX_HEADER_BYTES, parse_base_id};
 use super::encoding::{encode_blob, encode_header};
-use super::{BlobMap, Pack, READ_BUFFER_BYTES, REUSE_GRACE_PERIOD, append_checksum, hash_prefix};
+use super::{
+    BlobMap, Pack, PackEntry, READ_BUFFER_BYTES, REUSE_GRACE_PERIOD, append_checksum, hash_prefix,
+};
 use crate::error::convert_error;
 use crate::files::delete_file;
 use crate::input::open_regular_file;
@@ -113,15 +117,34 @@ impl PackWriter {
         Ok(())
     }
 
-    /// Copies the objects of `pack` that are `is_needed`, without decompressing them. weir writes no deltas, so each entry stands alone.
+    /// Copies the objects of `pack` that are `is_needed` and the bases of their deltas, without decompressing them.
     pub(crate) fn copy_entries(
         &mut self,
         pack: &Pack,
         is_needed: impl Fn(ObjectId) -> bool,
     ) -> io::Result<()> {
-        let mut entries = pack.list_entries()?;
-        entries.retain(|entry| is_needed(entry.id) && !self.contains(entry.id));
+        let entries = pack.list_entries()?;
+        let mut base_ids = self.copy_selected_entries(pack, &entries, is_needed)?;
+        while !base_ids.is_empty() {
+            base_ids = self.copy_selected_entries(pack, &entries, |id| base_ids.contains(&id))?;
+        }
+        let rows = pack.blobs.get_rows().iter().copied();
+        let rows = rows.filter(|(_, git_id)| self.entries.contains_key(git_id));
+        self.blob_ids.extend(rows);
+        Ok(())
+    }
+
+    /// Copies those `entries` of `pack` that are `is_selected` and absent here. Returns the bases of their deltas.
+    fn copy_selected_entries(
+        &mut self,
+        pack: &Pack,
+        entries: &[PackEntry],
+        is_selected: impl Fn(ObjectId) -> bool,
+    ) -> io::Result<HashSet<ObjectId>> {
+        let is_copied = |entry: &&PackEntry| is_selected(entry.id) && !self.contains(entry.id);
+        let entries = Vec::from_iter(entries.iter().filter(is_copied));
         let file = open_regular_file(&pack.path.with_extension("pack"))?;
+        let (mut header, mut base_ids) = (Vec::<u8>::new(), HashSet::default());
         let (mut buffer, mut buffer_range) = (Vec::new(), 0..0);
         for (index, entry) in entries.iter().enumerate() {
             let mut offset = entry.range.start;
@@ -144,6 +167,11 @@ impl PackWriter {
                 let [start, end] =
                     [offset, end_offset].map(|offset| (offset - buffer_range.start) as usize);
                 self.write_all(&buffer[start..end])?;
+                header.extend(
+                    buffer[start..end]
+                        .iter()
+                        .take(MAX_HEADER_BYTES - header.len()),
+                );
                 offset = end_offset;
             }
             // A pack that a tree has damaged must not spread.
@@ -156,11 +184,10 @@ impl PackWriter {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
             self.finish_entry(entry.id);
+            base_ids.extend(parse_base_id(&header));
+            header.clear();
         }
-        let rows = pack.blobs.get_rows().iter().copied();
-        let rows = rows.filter(|(_, git_id)| self.entries.contains_key(git_id));
-        self.blob_ids.extend(rows);
-        Ok(())
+        Ok(base_ids)
     }
 
     /// Adds the pack to `directory`, without an fsync.
@@ -229,7 +256,7 @@ fn write_chunked_content(
     let git_id = hasher.hash.try_finalize().map_err(convert_error)?;
     let mut writer = writer.lock();
     if !writer.contains(git_id) {
-        writer.write_all(&encode_header(Kind::Blob, length))?;
+        writer.write_all(&encode_header(Header::Blob, length))?;
         let mut compressor = deflate::Write::new(&mut **writer, Compression::BEST_SPEED);
         history.copy_content(content, &mut compressor)?;
         compressor.flush()?;

@@ -71,9 +71,7 @@ impl PackFollower {
 
     fn add_new_blobs(&mut self, tip: Option<Id>, now: Instant) -> Result<()> {
         let (shared, history) = (&*self.shared, &self.history);
-        let blob_count: usize = (shared.read_state()?.packs.iter())
-            .map(|pack| pack.blobs.get_rows().len())
-            .sum();
+        let blob_count = shared.read_state()?.count_packed_blobs();
         let mut contents = Vec::new();
         if blob_count >= MIN_PACK_BLOB_COUNT
             && tip.is_some()
@@ -193,6 +191,22 @@ impl PackFollower {
                 break;
             }
             kept_bytes += keep_blob(id);
+        }
+        // A rebuild keeps the bases of deltas too. Finding them reads the packs, as a rebuild would.
+        if total_bytes >= kept_bytes * MAX_GROWTH_FACTOR {
+            let mut base_ids = HashMap::default();
+            for pack in packs {
+                base_ids.extend(pack.list_deltas()?);
+            }
+            let mut ids = Vec::from_iter(kept_ids.iter().copied());
+            while let Some(id) = ids.pop() {
+                if let Some(&base_id) = base_ids.get(&id)
+                    && kept_ids.insert(base_id)
+                {
+                    kept_bytes += sizes.get(&base_id).copied().unwrap_or(0);
+                    ids.push(base_id);
+                }
+            }
         }
         let max_bytes = kept_bytes * MAX_GROWTH_FACTOR;
         let is_due = total_bytes >= max_bytes;

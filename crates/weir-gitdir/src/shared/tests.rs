@@ -13,17 +13,17 @@ const FILE_COUNT: usize = 2000;
 const FILE_BYTES: usize = 600;
 
 /// A branch of files with random content, and the shared packs that have its first tip.
-struct Fixture {
+pub(super) struct Fixture {
     directory: tempfile::TempDir,
     repository: Arc<MemoryRepository>,
-    history: History,
-    shared: Arc<SharedPacks>,
-    random: StdRng,
-    tip: Option<Id>,
+    pub history: History,
+    pub shared: Arc<SharedPacks>,
+    pub random: StdRng,
+    pub tip: Option<Id>,
 }
 
 impl Fixture {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         let (repository, history) = MemoryRepository::create_with_history();
         let directory = tempfile::tempdir().unwrap();
         let mut fixture = Self {
@@ -43,11 +43,20 @@ impl Fixture {
     }
 
     /// Replaces `count` random files, and returns their contents.
-    fn land_changes(&mut self, count: usize) -> Vec<Reference> {
-        let mut changes = Vec::new();
+    pub(super) fn land_changes(&mut self, count: usize) -> Vec<Reference> {
+        let mut files = Vec::new();
         for index in rand::seq::index::sample(&mut self.random, FILE_COUNT, count) {
             let mut bytes = vec![0; FILE_BYTES];
             self.random.fill(&mut bytes[..]);
+            files.push((index, bytes));
+        }
+        self.land_files(files)
+    }
+
+    /// Replaces the file at each index, and returns their contents.
+    pub(super) fn land_files(&mut self, files: Vec<(usize, Vec<u8>)>) -> Vec<Reference> {
+        let mut changes = Vec::new();
+        for (index, bytes) in files {
             let content = (self
                 .history
                 .write_content(bytes.into(), None, &*self.repository))
@@ -78,11 +87,11 @@ impl Fixture {
             .collect()
     }
 
-    fn create_follower(&self) -> PackFollower {
+    pub(super) fn create_follower(&self) -> PackFollower {
         PackFollower::new(self.shared.clone(), self.history.clone())
     }
 
-    fn list_contents(&self) -> Vec<Id> {
+    pub(super) fn list_contents(&self) -> Vec<Id> {
         let tree = self.history.load_tree(self.tip).unwrap();
         tree.iterate_files()
             .map(|(_, file)| file.content.id)

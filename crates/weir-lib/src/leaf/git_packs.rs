@@ -1,15 +1,16 @@
 //! The background work on git's packs: following `main` for the leaf, and the maintenance of each tree's own.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use weir_gitdir::{GitDirectory, PackFollower, SharedPacks};
 use weir_node::Connectivity;
+use weir_store::{BlobSubscription, FetchedBlob, SubscriptionOptions};
 
 use super::git_directories::GitEntry;
 use crate::LocalQueries;
@@ -21,17 +22,25 @@ pub(super) const SHARED_PACK_DIRECTORY: &str = "git-packs";
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after a failed step, which may have been long and may fail again, as on a full disk.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// The follower gets the blobs of a jump as they are verified. It delays the fetch only briefly if it is compacting.
+const JUMP_SUBSCRIPTION: SubscriptionOptions = SubscriptionOptions {
+    min_entry_count: 1024,
+    send_timeout: Duration::from_millis(300),
+};
+/// The pack of a jump ends when no blob has arrived for this long.
+const JUMP_IDLE_TIMEOUT: Duration = Duration::from_millis(150);
 /// Maintenance leaves the CPU and the disk to the `git status` that usually follows an update.
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(500);
 /// After this many attempts that a command has outdated, maintenance waits for the next update.
 const MAX_MAINTENANCE_ATTEMPT_COUNT: u32 = 8;
 
-/// A leaf's shared packs, and in a daemon the thread that keeps them current.
+/// A leaf's shared packs, and the thread that keeps them current.
 pub(crate) struct GitPacks {
     pub shared: Arc<SharedPacks>,
     queries: LocalQueries,
-    /// Dropping the sender ends the thread.
-    follower: Mutex<Option<(Sender<()>, JoinHandle<()>)>>,
+    is_daemon: bool,
+    /// Closing the subscription ends the thread.
+    follower: Mutex<Option<(Arc<BlobSubscription>, JoinHandle<()>)>>,
 }
 
 impl GitPacks {
@@ -42,42 +51,37 @@ impl GitPacks {
     ) -> Self {
         let shared = Arc::new(SharedPacks::new(leaf_directory.join(SHARED_PACK_DIRECTORY)));
         let mut follower = None;
-        if connectivity == Connectivity::Daemon {
-            let (sender, receiver) = channel();
-            let mut packs = PackFollower::new(shared.clone(), queries.history().clone());
-            let (queries, mut interval) = (queries.clone(), FOLLOW_INTERVAL);
+        let is_daemon = connectivity == Connectivity::Daemon;
+        if is_daemon || connectivity == Connectivity::Client {
+            let subscription = Arc::new(queries.store().subscribe_to_blobs(JUMP_SUBSCRIPTION));
+            let inputs = (shared.clone(), queries.clone(), subscription.clone());
             let result = thread::Builder::new()
                 .name("git-packs".into())
-                .spawn(move || {
-                    while receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
-                        interval = FOLLOW_INTERVAL;
-                        if let Err(error) =
-                            packs.follow_tip(find_visible_tip(&queries), Instant::now())
-                        {
-                            tracing::info!(%error, "cannot update the shared git packs");
-                            interval = RETRY_INTERVAL;
-                        }
-                    }
-                });
+                .spawn(move || run_follower(&inputs.0, &inputs.1, &inputs.2, is_daemon));
             match result {
-                Ok(handle) => follower = Some((sender, handle)),
+                Ok(handle) => follower = Some((subscription, handle)),
                 Err(error) => tracing::warn!(%error, "cannot start the thread for git's packs"),
             }
         }
         Self {
             shared,
             queries: queries.clone(),
+            is_daemon,
             follower: Mutex::new(follower),
         }
     }
 
-    /// Stops the thread. Without one, it compacts the packs if this process has added any.
+    /// Stops the thread. Outside a daemon, it then compacts the packs if this process has added any.
     pub(super) fn close(&self) {
-        if let Some((sender, handle)) = self.follower.lock().take() {
-            self.shared.stop_follower();
-            drop(sender);
+        if let Some((subscription, handle)) = self.follower.lock().take() {
+            if self.is_daemon {
+                self.shared.stop_follower();
+            }
+            subscription.close();
             let _ = handle.join();
-        } else if self.shared.has_added_pack()
+        }
+        if !self.is_daemon
+            && self.shared.has_added_pack()
             && let mut packs =
                 PackFollower::new(self.shared.clone(), self.queries.history().clone())
             && let Err(error) = packs.compact_packs(find_visible_tip(&self.queries))
@@ -85,6 +89,56 @@ impl GitPacks {
             tracing::info!(%error, "cannot compact the shared git packs");
         }
     }
+}
+
+impl Drop for GitPacks {
+    fn drop(&mut self) {
+        if let Some((subscription, _)) = self.follower.get_mut() {
+            subscription.close();
+        }
+    }
+}
+
+/// Packs the blobs of jumps, and in a daemon those of each tip of `main`.
+fn run_follower(
+    shared: &Arc<SharedPacks>,
+    queries: &LocalQueries,
+    subscription: &BlobSubscription,
+    is_daemon: bool,
+) {
+    let mut packs = PackFollower::new(shared.clone(), queries.history().clone());
+    let mut interval = FOLLOW_INTERVAL;
+    loop {
+        let result = match subscription.receive_blobs(interval) {
+            _ if subscription.is_closed() => return,
+            Some(blobs) => pack_fetched_blobs(shared, blobs, subscription),
+            None if !is_daemon => Ok(()),
+            None => (packs.follow_tip(find_visible_tip(queries), Instant::now()))
+                .map_err(io::Error::other),
+        };
+        interval = FOLLOW_INTERVAL;
+        if let Err(error) = result {
+            tracing::info!(%error, "cannot update the shared git packs");
+            interval = RETRY_INTERVAL;
+        }
+    }
+}
+
+/// Writes one pack of `first_blobs` and the blobs that follow them, unless no tree uses the packs.
+fn pack_fetched_blobs(
+    shared: &SharedPacks,
+    first_blobs: Vec<FetchedBlob>,
+    subscription: &BlobSubscription,
+) -> io::Result<()> {
+    if !shared.is_in_use()? {
+        return Ok(());
+    }
+    let pack = shared.start_pack()?;
+    let later_blobs = std::iter::from_fn(|| subscription.receive_blobs(JUMP_IDLE_TIMEOUT));
+    for blobs in std::iter::once(first_blobs).chain(later_blobs) {
+        pack.add_blobs(blobs.iter().map(|blob| (&blob.record, &blob.content[..])))?;
+    }
+    pack.finish()
 }
 
 fn find_visible_tip(queries: &LocalQueries) -> Option<weir_format::Id> {

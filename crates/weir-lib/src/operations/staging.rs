@@ -7,13 +7,18 @@ use std::time::Duration;
 use weir_format::{Artifact, Id, Kind, Reference};
 use weir_gitdir::NewSharedPack;
 use weir_history::{GraphNode, History, HistoryError, Repository};
-use weir_store::{BlobContents, Store};
+use weir_store::{BlobSubscription, FetchedBlob, Store, SubscriptionOptions};
 use weir_worktree::StagedCheckout;
 
 use crate::ApiResult;
 use crate::leaf::Session;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The download waits while files are created. It also waits if staging needs a manifest that is behind its blobs.
+const SUBSCRIPTION: SubscriptionOptions = SubscriptionOptions {
+    min_entry_count: 0,
+    send_timeout: Duration::from_secs(3),
+};
 
 /// Which manifest the clone is expected to check out.
 #[derive(Clone, Copy)]
@@ -43,6 +48,7 @@ pub(crate) fn stage_during_download(
         store: session.leaf.node.store().clone(),
         was_downloaded: OnceLock::new(),
     });
+    let subscription = repository.store.subscribe_to_blobs(SUBSCRIPTION);
     let root = session.tree_root;
     let (sink, shared_packs) = (&session.sink, &session.leaf.git_packs.shared);
     let stage_files = || {
@@ -51,19 +57,23 @@ pub(crate) fn stage_during_download(
         let context = weir_worktree::TreeContext::new(&history, sink);
         let mut pack = has_git.then(|| shared_packs.start_pack().ok()).flatten();
         // The update of `.git` packs whatever is missing, and reports any error.
-        let add_blobs =
-            |blobs: &BlobContents| drop(pack.take_if(|pack| pack.add_blobs(blobs).is_err()));
-        let receive_blobs = |ids| repository.receive_blobs(ids).inspect(add_blobs);
+        let receive_blobs = |ids: HashSet<Id>| {
+            let pack = &mut pack;
+            repository
+                .receive_blobs(subscription)
+                .map(move |mut blobs| {
+                    blobs.retain(|blob| ids.contains(&blob.record.id));
+                    let records = blobs.iter().map(|blob| (&blob.record, &blob.content[..]));
+                    pack.take_if(|pack| pack.add_blobs(records).is_err());
+                    Vec::from_iter(blobs.into_iter().map(|blob| (blob.record.id, blob.content)))
+                })
+        };
         let result = if has_files {
             StagedCheckout::write(root, context, id, receive_blobs).map(Some)
         } else {
             let tree = history.load_tree(id).ok()?;
-            receive_blobs(
-                tree.iterate_files()
-                    .map(|(_, file)| file.content.id)
-                    .collect(),
-            )
-            .for_each(drop);
+            let ids = tree.iterate_files().map(|(_, file)| file.content.id);
+            receive_blobs(ids.collect()).for_each(drop);
             Ok(None)
         };
         drop(pack.filter(|_| result.is_ok()).map(NewSharedPack::finish));
@@ -99,9 +109,11 @@ struct IncomingRepository {
 }
 
 impl IncomingRepository {
-    /// Returns those of the blobs `ids` that the rest of the download decodes, in groups.
-    fn receive_blobs(&self, ids: HashSet<Id>) -> impl Iterator<Item = BlobContents> {
-        let subscription = self.store.subscribe_to_blobs(ids);
+    /// Returns the blobs of `subscription` in groups, until the download ends.
+    fn receive_blobs(
+        &self,
+        subscription: BlobSubscription,
+    ) -> impl Iterator<Item = Vec<FetchedBlob>> {
         std::iter::from_fn(move || {
             loop {
                 let was_downloaded = self.was_downloaded.get().copied();

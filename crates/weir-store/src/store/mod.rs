@@ -58,7 +58,7 @@ pub(crate) struct Shared {
     pub staged_batches: RwLock<StagedBatches>,
     pub base_cache: BaseCache,
     pub loss: Mutex<Loss>,
-    pub blob_sender: Mutex<Weak<BlobSender>>,
+    pub blob_senders: Mutex<Vec<Weak<BlobSender>>>,
     pub is_disk_full: AtomicBool,
     failure: OnceLock<String>,
 }
@@ -87,7 +87,7 @@ impl Store {
             staged_batches: RwLock::default(),
             base_cache: BaseCache::new(options.base_cache_bytes),
             loss: Mutex::default(),
-            blob_sender: Mutex::default(),
+            blob_senders: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             failure: OnceLock::new(),
             options,

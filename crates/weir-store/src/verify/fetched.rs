@@ -46,12 +46,6 @@ impl Store {
             .verify_with_policy(bodies, CopyPolicy::Replace, blob_sender.as_deref())
             .pop()
             .expect("each body has a result")?;
-        if let Some(blob_sender) = blob_sender
-            && !verified.subscribed_blobs.is_empty()
-        {
-            // An error means that the subscription has ended.
-            let _ = (blob_sender.sender).send(std::mem::take(&mut verified.subscribed_blobs));
-        }
         let copies = std::mem::take(&mut verified.local_copies);
         let mut copies: HashMap<_, _> = copies
             .into_iter()
@@ -83,7 +77,14 @@ impl Store {
             }
             unresolved.insert(manifest.id(), indexes);
         }
+        let entry_count = unresolved.values().map(Vec::len).sum();
         verified.unresolved_entries = UnresolvedEntries(Some(Arc::new(unresolved)));
+        if let Some(blob_sender) = blob_sender {
+            let entries = list_manifests(&verified)
+                .flat_map(|manifest| verified.unresolved_entries.list_entries(manifest));
+            blob_sender.select_blobs(entry_count, entries);
+            blob_sender.send_blobs(std::mem::take(&mut verified.subscribed_blobs));
+        }
         Ok(verified)
     }
 

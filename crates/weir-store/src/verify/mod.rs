@@ -16,7 +16,7 @@ pub use self::fetched::UnresolvedEntries;
 use self::record::{CopyPolicy, VerifiedRecord};
 use self::schedule::Outcome;
 pub(crate) use self::subscription::BlobSender;
-pub use self::subscription::{BlobContents, BlobSubscription};
+pub use self::subscription::{BlobSubscription, FetchedBlob, SubscriptionOptions};
 use crate::{Store, StoreError};
 
 /// The records of a body, parsed and not yet verified.
@@ -60,7 +60,7 @@ pub struct VerifiedRecords {
     pub(crate) has_removed_records: bool,
     pub(crate) unresolved_entries: UnresolvedEntries,
     /// The blobs that a [`BlobSubscription`] is to get.
-    pub(crate) subscribed_blobs: BlobContents,
+    pub(crate) subscribed_blobs: Vec<FetchedBlob>,
 }
 
 impl VerifiedRecords {
@@ -233,8 +233,11 @@ impl Store {
                         has_cross_batch_base,
                     }) => {
                         match artifact {
-                            Some(Artifact::Blob { id, content }) => {
-                                verified.subscribed_blobs.push((id, content))
+                            Some(Artifact::Blob { content, .. }) => {
+                                let record = verified.records[address.1].clone();
+                                verified
+                                    .subscribed_blobs
+                                    .push(FetchedBlob { record, content })
                             }
                             artifact => verified.artifacts.extend(artifact),
                         }

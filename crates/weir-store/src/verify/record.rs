@@ -159,7 +159,7 @@ impl<'a> RecordVerifier<'a> {
         match artifact {
             Artifact::Blob { id, .. } => self
                 .blob_sender
-                .is_some_and(|sender| sender.ids.contains(id)),
+                .is_some_and(|sender| sender.is_selected(*id)),
             _ => true,
         }
     }

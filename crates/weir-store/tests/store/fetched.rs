@@ -9,7 +9,8 @@ use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
 use weir_format::{Kind, Origin, Record, encode_records};
 use weir_store::disk::MemoryDisk;
 use weir_store::{
-    Arrival, Store, StoreError, StoreOptions, StoreWriter, VerifiedRecords, verify_log,
+    Arrival, Store, StoreError, StoreOptions, StoreWriter, SubscriptionOptions, VerifiedRecords,
+    verify_log,
 };
 
 use crate::damage::repair_store;
@@ -195,8 +196,18 @@ fn each_edit_of_a_file_is_stored_a_few_times_in_chains_of_bounded_length() {
     }
 }
 
+/// Verifies a chain of manifests, newest first, each with one of `blobs` at the same path.
+fn verify_chain(store: &Store, blobs: &[&Record]) {
+    let header = make_header("main", 0, &[]);
+    let manifests = (blobs.iter()).map(|blob| make_manifest(&header, &[blob.reference()]));
+    verify_fetched(
+        store,
+        &Vec::from_iter(manifests.map(|manifest| Record::from_artifact(&manifest))),
+    );
+}
+
 #[test]
-fn a_subscriber_gets_only_its_verified_blobs_and_its_end_releases_the_fetches() {
+fn the_last_subscriber_gets_only_the_newest_verified_blob_at_each_path() {
     let writer = open_leaf(&MemoryDisk::new(0));
     let store = writer.store();
     let content = Vec::from_iter((0..200).flat_map(|line| format!("line {line}\n").into_bytes()));
@@ -207,23 +218,48 @@ fn a_subscriber_gets_only_its_verified_blobs_and_its_end_releases_the_fetches() 
         make_delta(&superseded, &root),
         make_delta(&latest, &root),
     ];
-    let expected = [&root, &latest].map(|blob| (blob.reference().id, blob.content().clone()));
-    let subscription = store.subscribe_to_blobs(expected.iter().map(|blob| blob.0).collect());
+    let options = SubscriptionOptions {
+        min_entry_count: 3,
+        send_timeout: Duration::MAX,
+    };
+    let [earlier, later] = [(); 2].map(|()| store.subscribe_to_blobs(options));
+    for subscription in [later, earlier] {
+        verify_chain(store, &[&records[1], &records[0]]);
+        verify_chain(store, &[&records[2], &records[1], &records[0]]);
+        let mut wrong_records = records.clone();
+        wrong_records[2].payload = wrong_records[1].payload.clone();
+        let result = store.verify_fetched(encode_records(&wrong_records), Vec::new());
+        assert!(result.is_err());
+        assert_eq!(subscription.receive_blobs(Duration::ZERO), None);
+        assert_eq!(verify_fetched(store, &records).artifacts(), []);
+        let blobs = subscription.receive_blobs(Duration::ZERO).unwrap();
+        let blobs = Vec::from_iter(blobs.iter().map(|blob| (&blob.record, &blob.content)));
+        assert_eq!(blobs, [(&records[2], latest.content())]);
+    }
+}
 
-    let mut wrong_records = records.clone();
-    wrong_records[2].payload = wrong_records[1].payload.clone();
-    let result = store.verify_fetched(encode_records(&wrong_records), Vec::new());
-    assert!(result.is_err());
-    assert_eq!(subscription.receive_blobs(Duration::ZERO), None);
-    assert_eq!(verify_fetched(store, &records).artifacts(), []);
-    let blobs = subscription.receive_blobs(Duration::ZERO);
-    assert_eq!(blobs, Some(expected.to_vec()));
-
+#[test]
+fn fetches_continue_after_the_subscribers_end_or_its_send_timeout() {
+    let writer = open_leaf(&MemoryDisk::new(0));
+    let (store, (blobs, manifest)) = (writer.store(), make_commit(100));
+    let fetch_blobs = || {
+        verify_fetched(store, std::slice::from_ref(&manifest));
+        (blobs.chunks(1)).for_each(|blob| drop(verify_fetched(store, blob)));
+    };
+    let subscribe = |send_timeout| {
+        store.subscribe_to_blobs(SubscriptionOptions {
+            min_entry_count: 0,
+            send_timeout,
+        })
+    };
     std::thread::scope(|scope| {
-        scope.spawn(|| (0..100).for_each(|_| drop(verify_fetched(store, &records))));
+        let subscription = subscribe(Duration::MAX);
+        scope.spawn(fetch_blobs);
         subscription.receive_blobs(Duration::MAX).unwrap();
-        drop(subscription);
     });
+    let subscription = subscribe(Duration::from_millis(1));
+    fetch_blobs();
+    assert_eq!(subscription.receive_blobs(Duration::ZERO).unwrap().len(), 8);
 }
 
 #[test]

@@ -401,3 +401,36 @@ fn soft_reset_to_a_newer_commit_is_refused_with_deleted_packs() {
     alice.run_json(&["checkout", "HEAD", "--force"]);
     assert_eq!(alice.run_git("status --short"), "");
 }
+
+#[test]
+fn blobs_of_a_jump_are_packed_as_deltas_that_git_reads() {
+    const FILE_COUNT: usize = 3000;
+    let (cluster, alice) = start_project();
+    let land_files = |name: &str, line_count: usize| {
+        start_task(&alice, name);
+        for index in 0..FILE_COUNT {
+            let lines = (0..line_count).map(|line| format!("line {line:020} of file {index}\n"));
+            alice.write_file(format!("many/{index}"), String::from_iter(lines));
+        }
+        alice.run_json(&["commit", "-m", name, "--land"]);
+    };
+    land_files("create", 100);
+    let bob = cluster.clone_agent("bob", &["--branch", "main", "--depth", "1"]);
+    // The deltas are more than a hub sends with their manifest.
+    land_files("append", 120);
+    bob.run_json(&["pull"]);
+    wait_until("a shared pack has deltas", || {
+        let packs = list_packs(&bob.directory.join(SHARED_PACKS));
+        packs.iter().any(|path| {
+            let outcome = bob.try_git(&format!("verify-pack --stat-only {}", path.display()));
+            outcome.get_text().contains("chain length = 1")
+        })
+    });
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("fsck --strict");
+    fs::remove_dir_all(bob.directory.join("many")).unwrap();
+    bob.run_git("restore many");
+    for path in (0..FILE_COUNT).map(|index| format!("many/{index}")) {
+        assert_eq!(bob.read_file(&path), alice.read_file(&path));
+    }
+}
