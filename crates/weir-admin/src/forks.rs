@@ -85,6 +85,7 @@ pub(super) fn list_forks(
                 source: id,
                 branch: branch.to_owned(),
                 message: None,
+                limits: Default::default(),
                 requested_by: None,
                 kind: LandingKind::ForkQuery,
             });

@@ -25,6 +25,7 @@ mod sole_copies;
 mod status;
 mod store_copy;
 mod token;
+mod token_issue;
 
 use clap::Subcommand;
 use weir_console::context::CommandContext;
@@ -44,7 +45,7 @@ pub enum AdminCommand {
     Cluster(cluster::ClusterCommand),
     /// Run one hub in the foreground, until SIGTERM
     Hub(hub::HubArguments),
-    /// Create, list or revoke clients' tokens
+    /// Create, issue, list or revoke clients' tokens
     #[command(subcommand)]
     Token(token::TokenCommand),
     /// Back up a running cluster, or restore a hub from a backup

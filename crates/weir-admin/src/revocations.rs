@@ -44,12 +44,7 @@ pub(super) fn list_missing_revocations(
     let names = list_names(cluster, TOKEN_DIRECTORY)?;
     let mut hashes: std::collections::BTreeSet<Id> =
         names.iter().filter_map(|name| name.parse().ok()).collect();
-    for (token, _) in membership
-        .list_tokens()
-        .filter(|(_, is_revoked)| *is_revoked)
-    {
-        hashes.remove(&token.hash);
-    }
+    hashes.retain(|&hash| !membership.is_revoked(hash));
     Ok(Vec::from_iter(
         hashes
             .into_iter()

@@ -10,14 +10,15 @@ use serde_json::json;
 use weir_console::console::try_write_stdout;
 use weir_console::context::CommandContext;
 use weir_console::output::{escape_local_path, format_variant};
-use weir_format::limits::{MAX_NAME_BYTES, MAX_TOKEN_CHECK_COUNT};
+use weir_format::limits::MAX_TOKEN_CHECK_COUNT;
 use weir_format::{FormatError, Id, validate_check_name};
 use weir_lib::secrets::check_secret_path;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{ADMIN_TOKEN_NAME, generate_token};
 use weir_node::{ClientConfig, get_unix_time, keep_known_addresses, write_private_file};
-use weir_sync::{Access, AdminChange, NodeState, Token, hash_token};
+use weir_protocol::{ISSUER_SEPARATOR, Limits, hash_issued_name, validate_token_name};
+use weir_sync::{Access, AdminChange, Membership, NodeState, Token, hash_token};
 
 use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_file_durably};
 use super::membership::{
@@ -25,17 +26,20 @@ use super::membership::{
 };
 use super::revocations::record_revoked_token;
 use super::status::map_hubs;
+use super::token_issue::{IssueArguments, issue_token};
 
 // The subcommands of `token`.
 #[derive(Debug, Subcommand)]
 pub enum TokenCommand {
     /// Create a token and print its secret, which no hub stores
     Create(CreateArguments),
-    /// List the tokens, without their secrets
+    /// Sign a token that expires, within an issuer's limits and without a hub
+    Issue(IssueArguments),
+    /// List the created tokens, without their secrets
     List(DirectoryOption),
     /// Revoke a token permanently, and disconnect its clients
     Revoke {
-        /// The token's name
+        /// The token's name, such as ISSUER/NAME; an issuer's ends all that it has issued
         name: String,
         #[command(flatten)]
         directory: DirectoryOption,
@@ -55,12 +59,33 @@ pub struct CreateArguments {
     /// Allow recording the results of this check, also with --read-only; may be repeated
     #[arg(long = "check", value_name = "NAME", value_parser = parse_check_name)]
     checks: Vec<String>,
+    #[command(flatten)]
+    limits: LimitArguments,
+    /// Let it sign other tokens, within its own limits, with `token issue FILE`
+    #[arg(long, requires = "output")]
+    issuer: bool,
     /// Expire after this time, such as 90m, 12h or 30d [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
     expires_in: Option<Duration>,
     /// Write a client.toml with the token to FILE, instead of printing the secret; refused if a commit could take FILE
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+}
+
+#[derive(Debug, Args)]
+pub(super) struct LimitArguments {
+    /// Commit on, close and land only branches that match GLOB, such as 'agent-7/*'; may be repeated
+    #[arg(long = "branch", value_name = "GLOB")]
+    branches: Vec<String>,
+    /// Land only changes of paths that match GLOB, such as 'docs/**'; may be repeated
+    #[arg(long = "path", value_name = "GLOB")]
+    paths: Vec<String>,
+}
+
+impl LimitArguments {
+    pub(super) fn into_limits(self) -> ApiResult<Limits> {
+        Ok(Limits::new(self.branches, self.paths)?)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -72,16 +97,19 @@ enum TokenState {
 }
 
 #[derive(Serialize)]
-struct TokenReport {
+pub(super) struct TokenReport {
     name: String,
     access: Access,
     state: TokenState,
     expiry_time: Option<String>,
     checks: Vec<String>,
+    branches: Vec<String>,
+    paths: Vec<String>,
+    issuer: bool,
 }
 
 impl TokenReport {
-    fn new(token: &Token, is_revoked: bool) -> Self {
+    pub(super) fn new(token: &Token, is_revoked: bool) -> Self {
         let state = match token.expiry_time {
             _ if is_revoked => TokenState::Revoked,
             Some(time) if time <= get_unix_time() => TokenState::Expired,
@@ -99,28 +127,26 @@ impl TokenReport {
             name: token.name.clone(),
             access: token.access,
             checks: token.checks.clone(),
+            branches: token.limits.branches.clone(),
+            paths: token.limits.paths.clone(),
+            issuer: token.issuer_key.is_some(),
             state,
             expiry_time,
         }
     }
 }
 
-fn parse_token_name(text: &str) -> Result<String, String> {
-    let is_valid = (1..=MAX_NAME_BYTES).contains(&text.len())
-        && !text.chars().any(|character| {
-            character.is_control() || character.is_whitespace() || character == '/'
-        });
-    is_valid.then(|| text.to_owned()).ok_or(format!(
-        "expected 1 to {MAX_NAME_BYTES} bytes, without spaces or slashes"
-    ))
+pub(super) fn parse_token_name(text: &str) -> Result<String, FormatError> {
+    validate_token_name(text)?;
+    Ok(text.to_owned())
 }
 
-fn parse_check_name(text: &str) -> Result<String, FormatError> {
+pub(super) fn parse_check_name(text: &str) -> Result<String, FormatError> {
     validate_check_name(text)?;
     Ok(text.to_owned())
 }
 
-fn parse_lifetime(text: &str) -> Result<Duration, String> {
+pub(super) fn parse_lifetime(text: &str) -> Result<Duration, String> {
     let span: jiff::Span = text
         .parse()
         .map_err(|_| "expected a duration such as 90m, 12h or 30d")?;
@@ -135,6 +161,7 @@ fn parse_lifetime(text: &str) -> Result<Duration, String> {
 pub(super) fn run_token_command(command: TokenCommand, context: &CommandContext) -> ApiResult<()> {
     match command {
         TokenCommand::Create(arguments) => create_token(arguments, context),
+        TokenCommand::Issue(arguments) => issue_token(arguments, context),
         TokenCommand::List(directory) => list_tokens(&directory.resolve(context), context),
         TokenCommand::Revoke { name, directory } => {
             revoke_token(&name, &directory.resolve(context), context)
@@ -148,6 +175,7 @@ fn create_token(arguments: CreateArguments, context: &CommandContext) -> ApiResu
         arguments.checks.len() as u64,
         MAX_TOKEN_CHECK_COUNT,
     )?;
+    let limits = arguments.limits.into_limits()?;
     let cluster = ClusterDirectory::open_locked(&arguments.directory.resolve(context), context)?;
     let output_path = arguments.output.map(|path| context.resolve_path(&path));
     // Such a file says that the command that made the token with `hash` has not succeeded. It has that command's name
@@ -195,8 +223,12 @@ fn create_token(arguments: CreateArguments, context: &CommandContext) -> ApiResu
     let expiry_time = arguments
         .expires_in
         .map(|lifetime| get_unix_time() + lifetime.as_secs());
-    let (mut token, secret) = generate_token(&arguments.name, access, expiry_time);
-    token.checks = arguments.checks;
+    let (mut token, mut secret) = generate_token(&arguments.name, access, expiry_time);
+    (token.checks, token.limits) = (arguments.checks, limits);
+    token.bind_secret(&mut secret, arguments.issuer)?;
+    if token.needs_finalization() {
+        membership.check_finalized("an issuer or a token with limits")?;
+    }
     let hubs = cluster.list_members(&membership);
     let marker_path = get_marker_path(token.hash);
     // The directory may be read-only.
@@ -257,18 +289,46 @@ fn list_tokens(path: &Path, context: &CommandContext) -> ApiResult<()> {
         let format_line = |report: &TokenReport| {
             let (state, access) = (format_variant(report.state), format_variant(report.access));
             let expiry_time = report.expiry_time.as_deref().unwrap_or("no expiry");
-            let checks = if report.checks.is_empty() {
-                String::new()
-            } else {
-                format!("  checks: {}", escape_text(&report.checks.join(", ")))
-            };
+            let mut details = String::from(if report.issuer { "  issuer" } else { "" });
+            for (noun, names) in [
+                ("branches", &report.branches),
+                ("paths", &report.paths),
+                ("checks", &report.checks),
+            ] {
+                if !names.is_empty() {
+                    details += &format!("  {noun}: {}", escape_text(&names.join(", ")));
+                }
+            }
             format!(
-                "{state:7}  {access:5}  {expiry_time:20}  {}{checks}\n",
+                "{state:7}  {access:5}  {expiry_time:20}  {}{details}\n",
                 escape_text(&report.name)
             )
         };
         reports.iter().map(format_line).collect()
     })
+}
+
+/// Returns the changes that revoke every token named `name`, each with the hash that it revokes.
+fn list_revocations(name: &str, membership: &Membership) -> ApiResult<Vec<(Id, AdminChange)>> {
+    let tokens = membership.list_tokens().map(|(token, _)| token);
+    let Some((issuer_name, own_name)) = name.split_once(ISSUER_SEPARATOR) else {
+        let hashes = tokens
+            .filter(|token| token.name == name)
+            .map(|token| token.hash);
+        return Ok(hashes
+            .map(|hash| (hash, AdminChange::RevokeToken { hash }))
+            .collect());
+    };
+    validate_token_name(own_name)?;
+    let issuers = tokens.filter(|token| token.name == issuer_name && token.issuer_key.is_some());
+    let build_revocation = |issuer: &Token| {
+        let change = AdminChange::RevokeIssuedName {
+            issuer_hash: issuer.hash,
+            name: name.to_owned(),
+        };
+        (hash_issued_name(issuer.hash, name), change)
+    };
+    Ok(issuers.map(build_revocation).collect())
 }
 
 fn revoke_token(name: &str, path: &Path, context: &CommandContext) -> ApiResult<()> {
@@ -280,18 +340,16 @@ fn revoke_token(name: &str, path: &Path, context: &CommandContext) -> ApiResult<
     // It takes no lock, which a replacement of a hub can hold for hours.
     let cluster = ClusterDirectory::open(path)?;
     let view = ClusterView::fetch(&cluster)?;
-    let tokens = view
-        .membership
-        .list_tokens()
-        .filter(|(token, _)| token.name == name);
-    let hashes = Vec::from_iter(tokens.map(|(token, _)| token.hash));
-    let changes = Vec::from_iter(hashes.iter().map(|&hash| AdminChange::RevokeToken { hash }));
+    let (hashes, changes): (Vec<_>, Vec<_>) = list_revocations(name, &view.membership)?
+        .into_iter()
+        .unzip();
     if changes.is_empty() {
         view.check_complete()?;
-        return Err(
-            ApiError::new(ErrorCode::NotFound, format!("no token is named {name:?}"))
-                .with_hint("run `weir token list`"),
-        );
+        let message = match name.split_once(ISSUER_SEPARATOR) {
+            Some((issuer_name, _)) => format!("no issuer is named {issuer_name:?}"),
+            None => format!("no token is named {name:?}"),
+        };
+        return Err(ApiError::new(ErrorCode::NotFound, message).with_hint("run `weir token list`"));
     }
     // A leaked token must not wait for a full or read-only directory either.
     if let Err(error) = hashes

@@ -28,6 +28,10 @@ pub const MAX_CHECK_URL_BYTES: usize = 2048;
 pub const MAX_CHECK_RESULT_COUNT: usize = 1024;
 /// The most checks that one token may set.
 pub const MAX_TOKEN_CHECK_COUNT: usize = 64;
+/// The most bytes of one token's globs of branches and paths, with one more for each.
+pub const MAX_TOKEN_GLOB_BYTES: usize = 1536;
+/// The longest secret of a token. It fits the first frame of a connection.
+pub const MAX_SECRET_BYTES: usize = 3328;
 /// The largest encoded policy of a branch. Every record of its tip repeats it.
 pub const MAX_POLICY_BYTES: usize = 2048;
 /// The longest path, as Linux's `PATH_MAX` less its terminator.
@@ -65,7 +69,7 @@ pub const MAX_PAGE_SIZE: usize = 100_000;
 pub const MAX_FRAME_BYTES: usize = MAX_MANIFEST_BYTES + (16 << 20);
 /// The largest first frame of a connection, which is read before the sender is authenticated.
 pub const MAX_HELLO_BYTES: usize = 4096;
-/// The longest name of a hub, leaf, token or repository, and the longest token or address.
+/// The longest name of a hub, leaf, token or repository, and the longest address.
 pub const MAX_NAME_BYTES: usize = 255;
 /// The longest error message on the wire. A longer one is truncated.
 pub const MAX_ERROR_BYTES: usize = 2048;

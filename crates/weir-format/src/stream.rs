@@ -1,5 +1,6 @@
 //! Origin streams: numbered batches of records, and the version vectors that say which ones a node holds.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -111,12 +112,12 @@ pub struct Batch {
 }
 
 /// Who pushed a batch. Of several pushers of one manifest, the least is the first. Its text is `TOKEN[/TIME[/REVOCATIONS]]`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pusher<'a> {
     /// The clock of the hub that took the push, in Unix seconds. It is 0 for a landing, and in the batches of 0.4.0.
     pub unix_time: u64,
-    /// The name of the token, which has no slash. It is empty in the batch of a tip log entry without a new artifact.
-    pub token_name: &'a str,
+    /// The name of the token, which the text has escaped. It is empty in the batch of a tip log entry without a new artifact.
+    pub token_name: Cow<'a, str>,
     /// How many earlier tokens of that name had been revoked. The token is revoked if more are now.
     pub revocation_count: u64,
 }
@@ -124,6 +125,21 @@ pub struct Pusher<'a> {
 impl<'a> Pusher<'a> {
     /// The greatest length of the text.
     pub const MAX_BYTES: usize = crate::limits::MAX_NAME_BYTES + 2 * "/18446744073709551615".len();
+
+    /// Returns `token_name` as it stands before a slash in a pusher's or a sender's text. A space, which no name has,
+    /// replaces the slash of an issued token, so that every release finds the end of the name.
+    pub fn escape_name(token_name: &str) -> Cow<'_, str> {
+        replace_character(token_name, '/', " ")
+    }
+
+    /// Returns the token's name with which `text`, a pusher's or a sender's, begins.
+    pub fn parse_name(text: &str) -> Cow<'_, str> {
+        replace_character(
+            text.split_once('/').map_or(text, |(name, _)| name),
+            ' ',
+            "/",
+        )
+    }
 
     /// Reads the text of a pusher.
     pub fn parse(text: &'a str) -> Self {
@@ -135,15 +151,28 @@ impl<'a> Pusher<'a> {
         let (token_name, unix_time, revocation_count) = parse_parts().unwrap_or((text, 0, 0));
         Self {
             unix_time,
-            token_name,
+            token_name: replace_character(token_name, ' ', "/"),
             revocation_count,
         }
     }
 }
 
+fn replace_character<'a>(text: &'a str, old: char, new: &str) -> Cow<'a, str> {
+    if text.contains(old) {
+        text.replace(old, new).into()
+    } else {
+        text.into()
+    }
+}
+
 impl std::fmt::Display for Pusher<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}/{}", self.token_name, self.unix_time)?;
+        write!(
+            formatter,
+            "{}/{}",
+            Self::escape_name(&self.token_name),
+            self.unix_time
+        )?;
         if self.revocation_count > 0 {
             write!(formatter, "/{}", self.revocation_count)?;
         }

@@ -14,12 +14,12 @@ use crate::mainline::{MainlineIndex, Relation};
 pub(crate) fn read_adopted_head(context: &JobContext, id: Id) -> Result<AdoptedHead, HistoryError> {
     let text = context.store.find_pusher_text(id)?;
     let pusher = text.as_deref().map(Pusher::parse);
-    let is_written_by_leader = pusher.is_some_and(|pusher| pusher.unix_time == 0)
+    let is_written_by_leader = pusher.as_ref().is_some_and(|pusher| pusher.unix_time == 0)
         && (find_landing_epoch(context, id)?.is_some()
             || find_restored_parent(context, id)?.is_some());
     Ok(AdoptedHead {
         id,
-        pusher: pusher.map(|pusher| pusher.token_name.into()),
+        pusher: pusher.as_ref().map(|pusher| (*pusher.token_name).into()),
         revocation_count: pusher
             .filter(|_| !is_written_by_leader)
             .map(|pusher| pusher.revocation_count),

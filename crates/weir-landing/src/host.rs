@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use weir_format::Id;
 use weir_protocol::{
-    BranchRecord, BranchState, CheckResult, Controls, LandingOutcome, LockOutcome, Policy,
-    SyncError, TagOutcome, TipPosition,
+    BranchRecord, BranchState, CheckResult, Controls, LandingOutcome, LockOutcome, Membership,
+    Policy, SyncError, TagOutcome, TipPosition,
 };
 use weir_store::{StoreError, VerifiedRecords};
 
@@ -17,6 +17,8 @@ pub trait Host {
     fn get_unix_time(&self) -> u64;
     /// Returns whether the cluster is finalized. Until then, a landing has the result that 0.5.0 gives it.
     fn is_finalized(&self) -> bool;
+    /// Returns the cluster's hubs and tokens.
+    fn get_membership(&self) -> Arc<Membership>;
     /// Returns whether the manifest `id` is visible. If that is not known without waiting for the disk, it returns
     /// false, and the host polls again later.
     fn is_visible(&self, id: Id) -> Result<bool, StoreError>;

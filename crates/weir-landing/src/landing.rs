@@ -7,7 +7,7 @@ use weir_format::{
     Id, LANDING_CLOCK_RESOLUTION_MICROSECONDS, Manifest, ManifestHeader, escape_path,
 };
 use weir_history::{Change, History, HistoryError, MergeCache, PathMerge, PathMergeRequest, Tree};
-use weir_protocol::{LandingKind, RefusalReason};
+use weir_protocol::{LandingKind, Limits, RefusalReason};
 
 use crate::batch::Run;
 use crate::error::{LandingError, refuse_on_panic};
@@ -45,6 +45,8 @@ pub(crate) struct Landing {
     pub(crate) source: Id,
     /// The token that asked. The leader lands a head by itself on behalf of the token that pushed it.
     pub(crate) token_name: Option<Arc<str>>,
+    /// The limits of the token that asked.
+    pub(crate) limits: Limits,
     message: Option<String>,
     pub(crate) kind: LandingKind,
     /// The source's relation to an earlier tip.
@@ -81,6 +83,7 @@ impl Landing {
             requester,
             source,
             token_name,
+            limits: Limits::default(),
             message,
             kind,
             relation: None,

@@ -15,6 +15,7 @@ mod job;
 mod landing;
 mod leader;
 mod ledger;
+mod limits;
 mod mainline;
 mod policy;
 mod prepared;

@@ -132,6 +132,9 @@ impl Queue {
             request.message,
             request.kind,
         );
+        if let Some(Task::Land(landing)) = self.tasks.back_mut() {
+            landing.limits = request.limits;
+        }
     }
 
     pub(crate) fn add_landing(
@@ -450,9 +453,10 @@ impl Queue {
             }
         }
         let unix_time = host.get_unix_time();
-        let is_finalized = host.is_finalized();
+        let (is_finalized, membership) = (host.is_finalized(), host.get_membership());
         let view = self.view.clone();
         host.run_job(Job::for_queue(&self.branch, move || {
+            sequencer.membership = membership;
             let batch = sequencer.run_tasks(tasks, view, unix_time, ledgers, is_idle, is_finalized);
             QueueOutput::Sequenced(sequencer, batch)
         }));

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use weir_format::Id;
 use weir_history::{HistoryError, Tree};
 use weir_protocol::{
-    BranchRecord, BranchState, Companion, Controls, LandingKind, PauseRequest, Policy,
-    RefusalReason,
+    Action, BranchRecord, BranchState, Companion, Controls, LandingKind, Membership, PauseRequest,
+    Policy, RefusalReason,
 };
 use weir_store::ManifestInfo;
 
@@ -42,6 +42,8 @@ pub(crate) struct Sequencer {
     tip: Option<Tip>,
     /// While the branch is unprotected, the heads on which landings are being tried.
     candidate_tips: BTreeMap<Id, Tip>,
+    /// The tokens when the running job started.
+    pub(crate) membership: Arc<Membership>,
 }
 
 impl Sequencer {
@@ -65,6 +67,7 @@ impl Sequencer {
                 .is_some_and(|record| record.state == BranchState::Unprotected),
             tip: None,
             candidate_tips: BTreeMap::new(),
+            membership: Arc::default(),
         }
     }
 
@@ -345,6 +348,7 @@ impl Sequencer {
                 .store
                 .find_pusher(landing.source)?
                 .map(Arc::from);
+            landing.refuse_confined_pusher(&self.membership)?;
         }
         let source_state = SourceState {
             id: landing.source,
@@ -391,6 +395,14 @@ impl Sequencer {
         let source = self.read_source_info(landing.source)?;
         landing.refuse_abandoned_source(&self.context, run)?;
         self.refuse_tag_name(run)?;
+        if self.state == BranchState::Unprotected {
+            landing.authorize(Action::Protect(&self.branch))?;
+        }
+        landing.authorize(Action::LandSource(&source.branch))?;
+        let has_path_limits = !landing.limits.paths.is_empty();
+        if has_path_limits {
+            landing.authorize_tree(&self.context.history.load_tree(source.id)?)?;
+        }
         let mut ancestors = Vec::new();
         if !self.controls.stack_checks.is_empty() {
             ancestors = list_ancestors(&self.context, source.clone())?;
@@ -404,8 +416,8 @@ impl Sequencer {
             &run.ledgers,
         )?;
         let own_head = (source.branch == self.branch).then_some(source.id);
-        let mut head = if !self.admits_any_head() {
-            // The branch had no tip when it got its policy or its pause, which no other head has passed.
+        let mut head = if !self.admits_any_head() || has_path_limits {
+            // No other head has passed the policy, the pause or the limits.
             own_head
         } else if source.branch == self.branch {
             Some(resolve_branch_before(&self.context, &source)?)

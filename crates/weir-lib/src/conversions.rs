@@ -75,7 +75,7 @@ impl From<SyncError> for ApiError {
             SyncCode::UnsupportedVersion | SyncCode::WrongRepository => create_error(ErrorCode::Incompatible),
             SyncCode::Unauthenticated => create_error(ErrorCode::Unauthenticated)
                 .with_hint("use the token of a current client.toml, or create one with `weir token create`"),
-            SyncCode::PermissionDenied => create_error(ErrorCode::Forbidden).with_hint("use a write token: `weir token create` makes one, and WEIR_TOKEN replaces the configured one"),
+            SyncCode::PermissionDenied => create_error(ErrorCode::Forbidden).with_hint("use a write token that allows it: `weir token create` makes one, and WEIR_TOKEN replaces the configured one"),
             SyncCode::InvalidInput | SyncCode::MissingBase => create_error(ErrorCode::InvalidInput),
             SyncCode::Incomplete => create_error(ErrorCode::NotVisible),
             SyncCode::Unavailable | SyncCode::Overloaded | SyncCode::StorageFailure => {

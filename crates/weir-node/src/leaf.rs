@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{Id, Record};
-use weir_store::{Store, StoreError, StoreOptions};
+use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
-    Identity, Leaf, Request, Response, Scope, SharedState, Status, Tuning, load_membership,
+    Identity, Leaf, Request, Response, Scope, SharedState, Status, Token, Tuning,
+    find_refused_manifest, load_membership,
 };
 
 use crate::config::ClientConfig;
@@ -228,6 +229,22 @@ impl LeafHandle {
         config
     }
 
+    /// Returns this identity's token as its secret describes it, if it has limits.
+    pub fn find_confined_token(&self) -> Option<Token> {
+        let secret =
+            (self.binding.as_ref()).map_or(&self.inner.config.token, |binding| &binding.token);
+        Token::read_claims(secret).filter(|token| !token.limits.is_empty())
+    }
+
+    /// Fails if `records` have a new manifest that no hub would take under this identity's token (P5).
+    fn authorize_records(&self, records: &VerifiedRecords) -> Result<(), NodeError> {
+        let token = self.find_confined_token();
+        match token.and_then(|token| find_refused_manifest(&token, self.store(), records)) {
+            Some((_, error)) => Err(error.into()),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the leaf's connection, and this identity's backlog.
     pub fn get_status(&self) -> Result<Status, NodeError> {
         self.inner.driver.get_identity_status(self.get_identity())
@@ -244,6 +261,7 @@ impl LeafHandle {
                 .map(|_| self.store().verify_records(records))?,
             result => result,
         }?;
+        self.authorize_records(&records)?;
         self.secure_dependencies(&records)?;
         Ok(self.begin_request(Request::Write { records }))
     }

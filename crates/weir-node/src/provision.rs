@@ -20,11 +20,8 @@ pub fn generate_token(name: &str, access: Access, expiry_time: Option<u64>) -> (
     let secret = format!("weir_{}", hex::encode(rand::random::<[u8; 32]>()));
     (
         Token {
-            name: name.to_owned(),
-            hash: hash_token(&secret),
-            access,
             expiry_time,
-            checks: Vec::new(),
+            ..Token::new(name, hash_token(&secret), access)
         },
         secret,
     )

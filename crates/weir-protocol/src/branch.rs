@@ -66,6 +66,8 @@ pub struct LandingRequest {
     pub message: Option<String>,
     /// The name of the token that asks. A hub sets it, whatever its client has sent.
     pub requested_by: Option<String>,
+    /// The limits of that token. A hub sets them too.
+    pub limits: crate::Limits,
     /// What asks for the landing.
     pub kind: LandingKind,
 }

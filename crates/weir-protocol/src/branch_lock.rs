@@ -5,6 +5,7 @@ use weir_format::{FormatError, Id};
 
 use crate::branch::{make_tag_error, read_branch};
 use crate::codec::{read_choice, read_list, read_option, write_list, write_option};
+use crate::{Action, SyncError, Token};
 
 /// Another owner may take a lock this long after it was acquired or last renewed.
 pub const LOCK_LEASE_SECONDS: u64 = 20;
@@ -50,6 +51,26 @@ pub enum LockOutcome {
 }
 
 impl LockRequest {
+    /// Fails unless `token` may push to each branch. The creation of `a/b` also takes the lock of `a`.
+    pub(crate) fn authorize(&self, token: &Token) -> Result<(), SyncError> {
+        token.authorize(Action::Write)?;
+        let authorize = |branch: &str| token.authorize(Action::Lock(branch));
+        let names = || self.branches.iter().map(|(branch, _)| branch.as_str());
+        let (allowed, refused): (Vec<_>, Vec<_>) =
+            names().partition(|branch| authorize(branch).is_ok());
+        let is_directory = |name: &str| {
+            (allowed
+                .iter()
+                .filter_map(|branch| branch.strip_prefix(name)))
+            .any(|rest| rest.starts_with('/'))
+        };
+        // The longest name is a pushed branch, and not one of its directories.
+        let refused = refused.into_iter().filter(|name| !is_directory(name));
+        refused
+            .max_by_key(|name| name.len())
+            .map_or(Ok(()), authorize)
+    }
+
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.owner.to_le_bytes());
         output.push(self.action as u8);

@@ -11,9 +11,8 @@ use crate::branch::{
 use crate::codec::{read_error, read_list, read_option, write_error, write_list, write_option};
 use crate::tag::read_requested_tags;
 use crate::{
-    ADMIN_TOKEN_NAME, Access, BranchRecord, CheckResult, Controls, ErrorCode, LandingKind,
-    LandingOutcome, LandingRequest, LockOutcome, LockRequest, PauseRequest, Policy, SyncError, Tag,
-    TagOutcome, Token,
+    Action, BranchRecord, CheckResult, Controls, LandingKind, LandingOutcome, LandingRequest,
+    Limits, LockOutcome, LockRequest, PauseRequest, Policy, SyncError, Tag, TagOutcome, Token,
 };
 
 /// A request that needs a majority of the voters.
@@ -160,35 +159,27 @@ pub enum BranchMessage {
 impl BranchRequest {
     /// Fails unless `token` may send the request, and otherwise records it as the requester.
     pub fn authorize(&mut self, token: &Token) -> Result<(), SyncError> {
-        let deny = |message: String| Err(SyncError::new(ErrorCode::PermissionDenied, message));
         match self {
             Self::ConfirmTips | Self::ListChecks(_) => {}
-            Self::Fenced(_, request) => return request.authorize(token),
-            Self::SetCheck(_, result) if token.checks.contains(&result.name) => {
+            Self::Fenced(_, request) => request.authorize(token)?,
+            Self::SetCheck(_, result) => {
+                token.authorize(Action::SetCheck(&result.name))?;
                 result.set_by.clone_from(&token.name)
-            }
-            Self::SetCheck(_, CheckResult { name, .. }) => {
-                return deny(format!(
-                    "the token {:?} may not set the check {name}, which needs one from `weir token create --check {name}`",
-                    token.name
-                ));
             }
             // The leader compares these with the branch's tip checks.
             Self::SetPause(request) => {
                 request.requested_by.clone_from(&token.name);
                 request.token_checks.clone_from(&token.checks);
             }
-            _ if token.access == Access::Read => return deny("the token is read-only".into()),
-            Self::SetProtection { .. } if token.name == ADMIN_TOKEN_NAME => {}
-            Self::SetProtection { .. } => {
-                return deny(
-                    "only the administrator's token can change a branch's protection".into(),
-                );
+            Self::SetProtection { .. } => token.authorize(Action::SetPolicy)?,
+            Self::Lock(request) => request.authorize(token)?,
+            Self::Land(request) => request.authorize(token)?,
+            Self::CreateTag(tag) => {
+                token.authorize(Action::CreateTag)?;
+                tag.created_by.clone_from(&token.name)
             }
-            Self::Lock(_) => {}
-            Self::CreateTag(tag) => tag.created_by.clone_from(&token.name),
-            Self::Land(request) => request.requested_by = Some(token.name.clone()),
             Self::CreateTags(tags) => {
+                token.authorize(Action::CreateTag)?;
                 for tag in tags {
                     tag.created_by.clone_from(&token.name);
                 }
@@ -234,7 +225,8 @@ impl BranchRequest {
     pub fn write_to(&self, output: &mut Vec<u8>) {
         match self {
             Self::Land(request) => {
-                output.push(0);
+                let has_limits = !request.limits.is_empty();
+                output.push(if has_limits { 11 } else { 0 });
                 output.extend_from_slice(&request.source.0);
                 write_bytes(output, request.branch.as_bytes());
                 output.push(u8::from(request.message.is_some()));
@@ -244,6 +236,9 @@ impl BranchRequest {
                 let token_name = request.requested_by.as_deref().unwrap_or_default();
                 write_bytes(output, token_name.as_bytes());
                 output.push(request.kind as u8);
+                if has_limits {
+                    request.limits.write_to(output);
+                }
             }
             Self::ConfirmTips => output.push(1),
             Self::SetProtection { branch, policy } => {
@@ -298,7 +293,7 @@ impl BranchRequest {
 
     fn read_fields(tag: u8, reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         match tag {
-            0 => {
+            0 | 11 => {
                 let source = reader.read_id("source")?;
                 let branch = read_branch(reader)?;
                 let message = read_option(reader, read_message)?;
@@ -310,6 +305,10 @@ impl BranchRequest {
                     message,
                     requested_by: (!token_name.is_empty()).then(|| token_name.to_owned()),
                     kind: LandingKind::read_from(reader)?,
+                    limits: match tag {
+                        0 => Limits::default(),
+                        _ => Limits::read_from(reader)?,
+                    },
                 }))
             }
             1 => Ok(Self::ConfirmTips),
@@ -347,6 +346,19 @@ impl BranchRequest {
             10 => Ok(Self::SetPause(PauseRequest::read_from(reader)?)),
             tag => Err(make_tag_error("branch request", tag)),
         }
+    }
+}
+
+impl LandingRequest {
+    /// Fails unless `token` may send the request, and otherwise records its name and limits for the leader.
+    pub fn authorize(&mut self, token: &Token) -> Result<(), SyncError> {
+        token.authorize(match self.kind {
+            LandingKind::Cancellation => Action::Close(&self.branch),
+            _ => Action::Write,
+        })?;
+        self.requested_by = Some(token.name.clone());
+        self.limits.clone_from(&token.limits);
+        Ok(())
     }
 }
 

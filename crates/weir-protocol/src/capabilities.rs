@@ -188,7 +188,7 @@ impl BranchRequest {
             Self::Fenced(_, request) => request.get_required_capabilities(),
             Self::Land(request) => match request.kind {
                 LandingKind::Explicit | LandingKind::Implied | LandingKind::Delayed => {
-                    Capabilities::NONE
+                    require_0_6_if(!request.limits.is_empty())
                 }
                 LandingKind::Cancellation | LandingKind::ForkQuery => Capabilities::RELEASE_0_6,
             },
@@ -292,10 +292,10 @@ impl AdminChange {
     /// [needs finalization](Capabilities::needs_finalization) until then, except [`Self::Finalize`] itself.
     pub fn get_required_capabilities(&self) -> Capabilities {
         match self {
-            Self::Finalize { .. } => Capabilities::RELEASE_0_6,
+            Self::Finalize { .. } | Self::RevokeIssuedName { .. } => Capabilities::RELEASE_0_6,
+            Self::AddToken(token) => require_0_6_if(token.needs_finalization()),
             Self::AddHub { .. }
             | Self::RemoveHub { .. }
-            | Self::AddToken(_)
             | Self::RevokeToken { .. }
             | Self::RebuildGroup { .. }
             | Self::RebuildAfterRemoval { .. } => Capabilities::NONE,

@@ -1,6 +1,7 @@
 //! The first two messages of a connection.
 
 use weir_format::codec::{Reader, write_bytes, write_varint};
+use weir_format::limits::MAX_SECRET_BYTES;
 use weir_format::{FormatError, Lane};
 
 use crate::codec::{read_choice, read_flag, read_name, read_state};
@@ -91,7 +92,7 @@ impl Hello {
             lane: read_choice(reader, "lane", &[Lane::Small, Lane::Bulk])?,
             is_scoped: read_flag(reader)?,
             token: if read_flag(reader)? {
-                Some(read_name(reader, "token")?)
+                Some(reader.read_text("token", MAX_SECRET_BYTES)?.to_owned())
             } else {
                 None
             },

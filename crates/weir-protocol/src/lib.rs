@@ -24,8 +24,9 @@ mod release;
 mod tag;
 
 pub use admin::{
-    ADMIN_TOKEN_NAME, Access, AdminChange, AdminKey, HubAddress, Membership, Removal,
-    TOKEN_FLUSH_TIMEOUT, Token, hash_token,
+    ADMIN_TOKEN_NAME, Access, Action, AdminChange, AdminKey, HubAddress, ISSUER_SEPARATOR, Issuer,
+    Limits, Membership, Removal, TOKEN_FLUSH_TIMEOUT, Token, hash_issued_name, hash_token,
+    validate_token_name,
 };
 pub use branch::{
     BranchRecord, BranchState, LandingConflict, LandingKind, LandingOutcome, LandingRequest,

@@ -5,6 +5,7 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
+mod authorization;
 mod driver;
 mod hub;
 mod identity;
@@ -20,6 +21,7 @@ mod tips;
 mod token_activity;
 mod transfer;
 
+pub use authorization::{authorize_manifest, find_refused_manifest, log_refusal};
 pub use driver::{
     Action, ConnectionId, DeferredLandingEvent, Endpoint, Input, LogLevel, Request, Response,
     StateMachine, StopCause, Time,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_protocol::ISSUER_SEPARATOR;
 
 use crate::Time;
 
@@ -11,6 +12,8 @@ use crate::Time;
 const WINDOW_DURATION: Duration = Duration::from_secs(30);
 /// A report has this many tokens by requests, and as many by bytes. That bounds the cardinality of the metrics.
 const REPORTED_TOKEN_COUNT: usize = 10;
+/// Once a window has this many names, further issued tokens are counted together, as `ISSUER/*`.
+const MAX_WINDOW_NAME_COUNT: usize = 8192;
 
 /// The rates of one token over the last 30 to 60 seconds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -101,7 +104,15 @@ impl TokenCounters {
         self.windows
             .retain(|number, _| number + 1 >= current_number);
         let window = self.windows.entry(current_number).or_default();
-        window.entry(token_name.to_owned()).or_default()
+        let name = match token_name.split_once(ISSUER_SEPARATOR) {
+            Some((issuer_name, _))
+                if window.len() >= MAX_WINDOW_NAME_COUNT && !window.contains_key(token_name) =>
+            {
+                format!("{issuer_name}{ISSUER_SEPARATOR}*")
+            }
+            _ => token_name.to_owned(),
+        };
+        window.entry(name).or_default()
     }
 }
 

@@ -61,6 +61,7 @@ impl Connection {
             source,
             branch: "main".to_owned(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Explicit,
         };

@@ -129,11 +129,10 @@ pub(crate) fn create_ledger_messages() -> impl Iterator<Item = Message> {
         )])),
     ];
     let token = Token {
-        name: "ci".to_owned(),
-        hash: TARGET,
-        access: Access::Read,
-        expiry_time: None,
         checks: vec!["unit".to_owned()],
+        limits: weir_protocol::Limits::new(vec!["ci/*".to_owned()], vec!["docs/**".to_owned()])
+            .unwrap(),
+        ..Token::new("ci", TARGET, Access::Read)
     };
     transfers
         .into_iter()

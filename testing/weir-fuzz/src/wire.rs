@@ -145,6 +145,7 @@ fn create_branch_messages(id: Id) -> impl Iterator<Item = Message> {
         source: id,
         branch: record.branch.clone(),
         message: Some("Land".to_owned()),
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Explicit,
     });

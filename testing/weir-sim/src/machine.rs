@@ -38,11 +38,8 @@ pub(crate) fn start_machine(
                 name,
                 hubs,
                 tokens: Vec::from_iter(tokens.map(|(name, secret)| Token {
-                    name,
-                    hash: hash_token(&secret),
-                    access: Access::Write,
-                    expiry_time: None,
                     checks: vec!["unit".into()],
+                    ..Token::new(&name, hash_token(&secret), Access::Write)
                 })),
                 admin_public_key: ADMIN_KEY.get_public_key(),
                 recorded_position: node

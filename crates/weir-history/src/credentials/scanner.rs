@@ -51,8 +51,9 @@ impl TokenRule {
 }
 
 #[rustfmt::skip]
-static TOKEN_RULES: [TokenRule; 20] = [
+static TOKEN_RULES: [TokenRule; 21] = [
     TokenRule::new("a weir token", &["weir_"], u8::is_ascii_hexdigit, 64..=64),
+    TokenRule::new("a weir token", &["weir_v4.public."], is_base64_url, 128..=UNLIMITED),
     TokenRule::new("a weir key", &["admin_private_key = \""], u8::is_ascii_hexdigit, 64..=UNLIMITED),
     TokenRule::new("a weir key", &["private_key = \"\"\"\n-----BEGIN PRIVATE KEY-----\n"], is_base64, 64..=64),
     TokenRule::new("an age key", &["AGE-SECRET-KEY-1"], u8::is_ascii_alphanumeric, 58..=58),

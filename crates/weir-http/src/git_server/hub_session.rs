@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use weir_format::{Id, Lane, Record};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{ClientConfig, NodeError, WireClient};
-use weir_protocol::{BranchRequest, BranchResponse};
+use weir_protocol::{BranchRequest, BranchResponse, Token};
 
 const CLIENT_NAME: &str = "git-serve";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,6 +42,11 @@ impl<'a> HubSession<'a> {
         };
         session.send_request(Lane::Small, || Ok(()), async |_| Ok(()))?;
         Ok(session)
+    }
+
+    /// Returns the token as its secret describes it, if it has limits. The hubs apply the same.
+    pub(super) fn find_confined_token(&self) -> Option<Token> {
+        Token::read_claims(&self.config.token).filter(|token| !token.limits.is_empty())
     }
 
     /// Fails if the token is read-only.

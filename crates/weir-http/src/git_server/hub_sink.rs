@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use weir_format::{Kind, Lane, Record};
+use weir_format::{Artifact, Kind, Lane, Manifest, Record};
 use weir_history::{HistoryError, RecordGrouper, RecordSink};
-use weir_lib::ApiResult;
+use weir_lib::{ApiError, ApiResult, ErrorCode};
+use weir_protocol::{Action, Token};
 
 use super::ServedLeaf;
 use super::branch_locks::BranchLocks;
@@ -21,6 +22,7 @@ pub(super) struct HubSink<'a> {
     locks: Option<&'a BranchLocks<'a>>,
     grouper: Mutex<RecordGrouper>,
     has_sent_manifests: AtomicBool,
+    confined_token: Option<Token>,
 }
 
 impl<'a> HubSink<'a> {
@@ -35,6 +37,7 @@ impl<'a> HubSink<'a> {
             locks,
             grouper: RecordGrouper::new(MAX_GROUP_CONTENT_BYTES, MAX_GROUP_PAYLOAD_BYTES).into(),
             has_sent_manifests: AtomicBool::new(false),
+            confined_token: session.find_confined_token(),
         }
     }
 
@@ -69,6 +72,26 @@ impl RecordSink for HubSink<'_> {
     fn write_record(&self, record: Record) -> Result<(), HistoryError> {
         let mut grouper = self.grouper.lock();
         self.send_group(grouper.add_record(record), Lane::Bulk)
+    }
+
+    /// A manifest that the hubs would refuse fails the push before its group is sent.
+    fn write_manifest(&self, manifest: &Manifest) -> Result<(), HistoryError> {
+        if let Some(token) = &self.confined_token
+            && let Err(error) = token.authorize(Action::from_header(manifest.header()))
+            && self
+                .leaf
+                .get_bridge()
+                .history
+                .read_manifest(manifest.id())
+                .is_err()
+        {
+            weir_sync::log_refusal(Some(&token.name), &error);
+            let message = format!("{error}; push new commits to one of those first");
+            return Err(HistoryError::Storage(
+                ApiError::new(ErrorCode::Forbidden, message).into(),
+            ));
+        }
+        self.write_record(Record::from_artifact(&Artifact::Manifest(manifest.clone())))
     }
 
     fn flush(&self) -> Result<(), HistoryError> {

@@ -10,7 +10,8 @@ use weir_lib::operations::push::LandingRecord;
 use weir_lib::operations::tag::CreateTagResult;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_protocol::{
-    BranchRequest, BranchResponse, LandingKind, LandingOutcome, LandingRequest, RefusalReason, Tag,
+    Action, BranchRequest, BranchResponse, LandingKind, LandingOutcome, LandingRequest,
+    RefusalReason, Tag,
 };
 
 use super::GitServer;
@@ -81,6 +82,14 @@ fn store_commits(
         return Err(ApiError::new(ErrorCode::InvalidInput, message));
     }
     let updates = &request.updates;
+    // The commits of a tag would be stored before the leader refuses it.
+    if session.find_confined_token().is_some()
+        && updates
+            .iter()
+            .any(|update| update.name.starts_with("refs/tags/"))
+    {
+        session.ask_leader(&BranchRequest::CreateTags(Vec::new()))?;
+    }
     let (mirror, leaf) = (&server.mirror, &*server.leaf);
     let objects = mirror.index_pack(updates, pack)?;
     // git cannot hold `a` beside `a/b`, so the creation of `a/b` takes the lock of `a` too.
@@ -133,6 +142,7 @@ fn land_commit(
             source,
             branch: branch.to_owned(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Implied,
         };
@@ -188,9 +198,13 @@ fn land_commit(
             }
         }
     }
-    bridge
-        .open_fork(branch, sources, &sink)
-        .map_err(|error| describe_error(error.into()))?;
+    // A confined token's commit stays on its own branch.
+    let token = session.find_confined_token();
+    if token.is_none_or(|token| token.authorize(Action::Commit(branch)).is_ok()) {
+        bridge
+            .open_fork(branch, sources, &sink)
+            .map_err(|error| describe_error(error.into()))?;
+    }
     Err(pending_reason)
 }
 

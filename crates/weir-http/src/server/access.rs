@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::{self, Poll, ready};
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures_util::{StreamExt, stream};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
-use weir_sync::Access;
+use weir_protocol::Action;
+use weir_sync::{SyncError, Token, log_refusal};
 
 use super::connection::CONNECTION;
 use super::context::ServerContext;
@@ -31,21 +33,26 @@ const STREAM_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The authenticated client of a request.
 #[derive(Clone)]
 pub(super) struct Caller {
-    /// The token's name.
-    pub name: String,
-    /// The token itself.
+    pub token: Arc<Token>,
     pub secret: String,
-    access: Access,
 }
 
 impl Caller {
     /// Fails if the token is read-only.
     pub(super) fn check_write_access(&self) -> ApiResult<()> {
-        if self.access < Access::Write {
-            let message = format!("the token {:?} is read-only", self.name);
-            return Err(ApiError::new(ErrorCode::Forbidden, message).with_hint("use a write token"));
-        }
-        Ok(())
+        self.check_permission(self.token.authorize(Action::Write))
+    }
+
+    /// Logs and converts the refusal in `result`, which is the token's answer to an action.
+    pub(super) fn check_permission(&self, result: Result<(), SyncError>) -> ApiResult<()> {
+        result.map_err(|error| {
+            log_refusal(Some(&self.token.name), &error);
+            let error = ApiError::from(error);
+            ApiError {
+                hint: None,
+                ..error
+            }
+        })
     }
 }
 
@@ -147,12 +154,8 @@ fn authenticate_caller(context: &ServerContext, request: &mut Request) -> ApiRes
     let secret = get_credentials(request.headers(), "Bearer")
         .ok_or_else(create_missing_token_error)?
         .to_owned();
-    let token = context.authenticate_token(&secret)?;
-    let caller = Caller {
-        name: token.name,
-        secret,
-        access: token.access,
-    };
+    let token = context.authenticate_token(&secret)?.into();
+    let caller = Caller { token, secret };
     request.extensions_mut().insert(caller.clone());
     Ok(caller)
 }

@@ -7,13 +7,14 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 use weir_format::limits::{MAX_BUFFERED_BODY_BYTES, MAX_WAIT_SECONDS};
-use weir_format::{Id, Record};
+use weir_format::{Id, Pusher, Record};
 use weir_history::History;
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubStatus, LocalQueries};
 use weir_node::frame_memory::FrameMemory;
 use weir_node::{HubHandle, NodeError};
 use weir_sync::{NodeState, Token};
 
+use super::access::Caller;
 use super::content::LayoutCache;
 use super::request::create_input_error;
 use super::response::{HttpResult, create_json_response};
@@ -127,6 +128,15 @@ impl ServerContext {
         self.hub()
             .authenticate_token(secret)
             .or_else(|error| self.check_caught_up().and(Err(error.into())))
+            .inspect_err(|error: &ApiError| {
+                if error.code == ErrorCode::Unauthenticated {
+                    let name = self.hub().shared().get_membership().find_token_name(secret);
+                    weir_sync::log_refusal(
+                        name.as_deref(),
+                        format_args!("an HTTP request: {error}"),
+                    );
+                }
+            })
     }
 
     /// Fails while the hub may lack something that it showed or confirmed before (I9), or follows no peers.
@@ -191,11 +201,17 @@ impl ServerContext {
         &self,
         records: Vec<Record>,
         require_visible: bool,
-        sender: &str,
+        caller: &Caller,
     ) -> ApiResult<Vec<String>> {
-        let records = self
-            .run_blocking(move |queries| Ok(queries.store().verify_records(&records)?))
-            .await?;
+        let (sender, caller) = (&Pusher::escape_name(&caller.token.name), caller.clone());
+        let verify = move |queries: &LocalQueries| {
+            let records = queries.store().verify_records(&records)?;
+            let refusal =
+                weir_sync::find_refused_manifest(&caller.token, queries.store(), &records);
+            caller.check_permission(refusal.map_or(Ok(()), |(_, error)| Err(error)))?;
+            Ok(records)
+        };
+        let records = self.run_blocking(verify).await?;
         self.hub()
             .push(records, require_visible, sender, WRITE_TIMEOUT)
             .await

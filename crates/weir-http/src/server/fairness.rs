@@ -45,7 +45,7 @@ pub(super) async fn admit_request(
     next: Next,
 ) -> HttpResult {
     let client = PEER.with(|peer| {
-        let client = context.hub().get_client(&caller.name, &peer.address);
+        let client = context.hub().get_client(&caller.token.name, &peer.address);
         peer.client.replace(Some(client.clone()));
         client
     });

@@ -15,7 +15,7 @@ use weir_lib::operations::push::LandingRecord;
 use weir_lib::text::format_count;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_node::{NodeError, select_landing_sources};
-use weir_protocol::{BranchRequest, LandingKind, LandingOutcome, LandingRequest, hash_token};
+use weir_protocol::{BranchRequest, LandingKind, LandingOutcome, LandingRequest};
 use weir_store::ManifestInfo;
 use weir_sync::{is_abandoned, select_landed_manifests};
 
@@ -62,11 +62,13 @@ pub(super) async fn post_landing(
     wait_for_source(&context, source).await?;
     let outcome = request_landing(
         &context,
+        &caller,
         LandingRequest {
             source,
             branch: branch.clone(),
             message,
-            requested_by: Some(caller.name),
+            limits: Default::default(),
+            requested_by: None,
             kind: LandingKind::Explicit,
         },
         LANDING_TIMEOUT,
@@ -111,9 +113,11 @@ pub(super) async fn list_branches(
 
 async fn request_landing(
     context: &ServerContext,
-    request: LandingRequest,
+    caller: &Caller,
+    mut request: LandingRequest,
     timeout: Duration,
 ) -> ApiResult<LandingOutcome> {
+    caller.check_permission(request.authorize(&caller.token))?;
     super::fairness::charge_time(weir_node::fairness::LANDING_COST);
     let result = context.hub().land(request, timeout).await;
     result.map_err(describe_leader_error)
@@ -176,8 +180,10 @@ pub(super) async fn land_written_manifests(
         Ok((requests, visible, deferred))
     };
     let (requests, mut visible, deferred) = context.run_blocking(sort_manifests).await?;
-    if !deferred.is_empty() {
-        let (hub, token_hash) = (context.hub(), hash_token(&caller.secret));
+    // Hubs store nothing of an issued token, so none could land for it later.
+    let is_issued = caller.token.issuer_hash.is_some();
+    if !deferred.is_empty() && !is_issued {
+        let (hub, token_hash) = (context.hub(), caller.token.hash);
         let parents = deferred
             .iter()
             .map(|manifest| (manifest.id, &manifest.parents[..]))
@@ -192,10 +198,9 @@ pub(super) async fn land_written_manifests(
     }
 
     let deadline = Instant::now() + LANDING_TIMEOUT;
-    let land = |mut request: LandingRequest| async move {
-        request.requested_by = Some(caller.name.clone());
+    let land = |request: LandingRequest| async move {
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let result = request_landing(context, request.clone(), timeout).await;
+        let result = request_landing(context, caller, request.clone(), timeout).await;
         let is_needed = !result.as_ref().is_ok_and(LandingOutcome::is_unneeded);
         let record = LandingRecord::from_result(request.source, request.branch, result);
         is_needed.then_some((request.source, record))
@@ -227,10 +232,12 @@ pub(super) async fn land_written_manifests(
         }
     }
     for manifest in deferred.into_iter().filter(|manifest| !manifest.closed) {
-        let error = ApiError::new(
-            ErrorCode::NotVisible,
-            "it is deferred, and this hub requests its landing once it is visible",
-        );
+        let message = if is_issued {
+            "it is deferred, and the token is an issued one, so request its landing once it is visible"
+        } else {
+            "it is deferred, and this hub requests its landing once it is visible"
+        };
+        let error = ApiError::new(ErrorCode::NotVisible, message);
         records.push(LandingRecord::from_result(
             manifest.id,
             manifest.branch,
@@ -270,11 +277,12 @@ pub(super) async fn cancel_closed_forks(
             source,
             branch,
             message: None,
-            requested_by: Some(caller.name.clone()),
+            limits: Default::default(),
+            requested_by: None,
             kind: LandingKind::Cancellation,
         };
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let result = request_landing(context, request, timeout).await;
+        let result = request_landing(context, caller, request, timeout).await;
         (
             source,
             result

@@ -144,7 +144,7 @@ pub(super) async fn post_pause(
     let PauseDocument { branch, paused } =
         context.run_blocking(move |_| parse_json(&content)).await?;
     let mut request = BranchRequest::SetPause(PauseRequest::new(branch.clone(), paused)?);
-    request.authorize(&context.authenticate_token(&caller.secret)?)?;
+    caller.check_permission(request.authorize(&caller.token))?;
     super::fairness::charge_time(weir_node::fairness::ENTRY_COST);
     let send_request = async |request| {
         let result = context.hub().ask_leader(request, LANDING_TIMEOUT).await;
@@ -163,7 +163,7 @@ pub(super) async fn post_pause(
         if let Some(delay) = find_unsafe_delay(arrival_time, fence) {
             let response = send_request(BranchRequest::ConfirmTips).await?;
             let paused_by = PauseResult::from_response(&branch, response)?.paused_by;
-            if paused_by.as_ref() != paused.then_some(&caller.name) {
+            if paused_by.as_ref() != paused.then_some(&caller.token.name) {
                 let message = format!(
                     "the request has waited {} ms, and {branch} may have been paused or resumed meanwhile",
                     delay.as_millis()
@@ -214,9 +214,7 @@ async fn ask_leader(
     id: Id,
     mut request: BranchRequest,
 ) -> ApiResult<BranchResponse> {
-    request
-        .authorize(&context.authenticate_token(&caller.secret)?)
-        .map_err(|error| ApiError::new(ErrorCode::Forbidden, error.message))?;
+    caller.check_permission(request.authorize(&caller.token))?;
     wait_for_source(context, id).await?;
     // The default fence only fetches another.
     if !matches!(request, BranchRequest::Fenced(fence, _) if fence == Fence::default()) {

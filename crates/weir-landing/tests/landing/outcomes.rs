@@ -157,6 +157,7 @@ fn landing_has_the_old_tip_first_the_source_author_and_the_leader_time() {
         source,
         branch: "main".to_owned(),
         message: Some("Text".to_owned()),
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Explicit,
     };

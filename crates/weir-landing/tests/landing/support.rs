@@ -40,6 +40,10 @@ impl Host for TestHost {
         self.writer.store().is_visible(id)
     }
 
+    fn get_membership(&self) -> Arc<weir_protocol::Membership> {
+        Arc::default()
+    }
+
     fn is_finalized(&self) -> bool {
         self.is_finalized
     }
@@ -377,6 +381,7 @@ impl Fixture {
             source,
             branch: branch.to_owned(),
             message: None,
+            limits: Default::default(),
             requested_by: self.token_name.map(str::to_owned),
             kind,
         };

@@ -14,6 +14,7 @@ mod session;
 mod sink;
 mod store_links;
 pub(crate) mod stored_token;
+mod token_limits;
 mod trees;
 mod wait;
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use weir_format::{Id, Kind, Record};
+use weir_format::{Artifact, Id, Kind, Manifest, Record};
 use weir_history::{HistoryError, RecordGrouper, RecordSink};
 use weir_node::PendingRequest;
 
@@ -79,6 +79,13 @@ impl RecordSink for OutboxSink<'_> {
         };
         self.submit(&records, MAX_PENDING_WRITE_COUNT)
             .map_err(|error| HistoryError::Storage(error.into()))
+    }
+
+    /// A manifest outside the token's branches fails here, while the command can still tell that nothing is stored.
+    fn write_manifest(&self, manifest: &Manifest) -> Result<(), HistoryError> {
+        (self.leaf.authorize_manifest(manifest))
+            .map_err(|error| HistoryError::Storage(error.into()))?;
+        self.write_record(Record::from_artifact(&Artifact::Manifest(manifest.clone())))
     }
 
     fn begin_flush(&self) -> Result<(), HistoryError> {

@@ -158,6 +158,7 @@ pub(super) fn check_new_branch(
     context: &Context,
 ) -> ApiResult<()> {
     validate_branch(branch)?;
+    session.authorize_commit(branch)?;
     check_branch_has_no_tip(branch, session, context)?;
     check_branch_choice(branch, start_id, session, context)
 }

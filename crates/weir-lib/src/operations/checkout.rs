@@ -40,6 +40,9 @@ pub struct CheckoutResult {
     pub head_count: Option<usize>,
     /// The branch of the next commits.
     pub branch: String,
+    /// If the tree's token may not commit on `branch`, the globs of the branches that it may continue on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allowed_branches: Vec<String>,
     /// The files that were written or deleted.
     pub changed_file_count: usize,
     /// The duration of each stage, if a revision was checked out.
@@ -141,6 +144,7 @@ impl Operation for CheckoutRequest {
         Ok(CheckoutResult {
             id: Some(revision.id),
             head_count: revision.head_count,
+            allowed_branches: session.report_foreign_branch(&branch, context),
             branch,
             changed_file_count: file_count,
             timings: Some(session.build_timings(&stages)),
@@ -177,6 +181,7 @@ fn set_branch(branch: &str, session: &Session, context: &Context) -> ApiResult<C
         id: session.get_current_id(context)?,
         head_count: None,
         branch: branch.to_owned(),
+        allowed_branches: Vec::new(),
         changed_file_count: 0,
         timings: None,
     })

@@ -111,6 +111,7 @@ fn cancel_fork(
         source: closing.id,
         branch: closing.branch.clone(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Cancellation,
     };
@@ -234,6 +235,7 @@ fn close_head(
     match queries.find_closing_manifest(revision.id)? {
         Some(id) => Ok(id),
         None if queries.store().is_head(revision.id)? => {
+            session.authorize_close(&branch)?;
             session.update_saved_state(Durability::Unsynced, |state| {
                 state.release_branch_name(revision.id, session)
             })?;

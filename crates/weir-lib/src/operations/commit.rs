@@ -65,6 +65,7 @@ impl Operation for PreviewCommitRequest {
         }
         session.check_partial_commit(&paths, context)?;
         let state = session.get_tree_state(context)?;
+        session.authorize_commit(request.branch.as_ref().unwrap_or(&state.branch))?;
         let description = state
             .merge
             .map(|merge| describe_resolution(request, &merge.parents, session, context));
@@ -140,6 +141,12 @@ impl Operation for CommitRequest {
         }
         let start_time = Instant::now();
         let state = session.get_tree_state(context)?;
+        // A repeated `--land` finds the tree on its target.
+        if let Err(error) = session.authorize_commit(self.branch.as_ref().unwrap_or(&state.branch))
+            && !(self.land && find_repeated_commit(self, Vec::new(), session, context)?.is_some())
+        {
+            return Err(error);
+        }
         match &self.branch {
             None => session.require_branch(context)?,
             Some(branch) if *branch == state.branch && !session.is_detached()? => {}

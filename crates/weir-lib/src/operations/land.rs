@@ -200,6 +200,7 @@ impl LandRequest {
             source,
             branch: branch.to_owned(),
             message: self.message.clone(),
+            limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Explicit,
         };

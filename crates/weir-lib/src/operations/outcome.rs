@@ -194,6 +194,7 @@ impl LandingTarget {
                     source: id,
                     branch: branch.clone(),
                     message: None,
+                    limits: Default::default(),
                     requested_by: None,
                     kind,
                 };

@@ -215,6 +215,7 @@ pub(super) fn land_pushed_commit(
         source,
         branch: branch.clone(),
         message: LandingMessage::find(source, &branch, session)?,
+        limits: Default::default(),
         requested_by: None,
         kind,
     };

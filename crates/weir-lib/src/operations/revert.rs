@@ -113,6 +113,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
                 return delivery.finish(load_outcome(&attempt, id, session)?, session, context);
             }
         };
+        session.authorize_commit(&session.get_tree_state(context)?.branch)?;
         let outcome = match target_ids[..] {
             [id] => self.pick_commit(id, record, session, context)?,
             _ => revert_all(

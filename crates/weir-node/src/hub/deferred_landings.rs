@@ -336,6 +336,7 @@ pub fn select_landing_sources(manifests: &[ManifestInfo]) -> Vec<LandingRequest>
             source: info.id,
             branch: info.branch.clone(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Implied,
         })
@@ -449,7 +450,7 @@ async fn land_as_writers(
         visible_times::find_visible_time(&token_hashes).unwrap_or_else(get_unix_time);
     for token_hash in token_hashes {
         if let Ok(token) = membership.check_token(token_hash, visible_time) {
-            request.requested_by = Some(token.name.clone());
+            request.authorize(token)?;
             let outcome = hub.land(request.clone(), LANDING_TIMEOUT).await?;
             if matches!(outcome, LandingOutcome::Landed { .. }) {
                 let marker = [request.source, LANDED_MARKER];

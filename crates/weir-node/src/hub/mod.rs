@@ -253,13 +253,13 @@ impl HubHandle {
                 || self.driver.get_flush_duration() >= Some(TOKEN_FLUSH_TIMEOUT),
         )?;
         let cause = if token.name == ADMIN_TOKEN_NAME {
-            return Ok(token.clone());
+            return Ok(token.into_owned());
         } else if may_lack_revocations {
             "has lost data"
         } else if self.driver.is_machine_stalled() {
             "is waiting for its disk"
         } else {
-            return Ok(token.clone());
+            return Ok(token.into_owned());
         };
         let message = format!(
             "{} {cause}, and does not know yet which tokens are revoked",

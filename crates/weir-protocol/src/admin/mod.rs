@@ -1,13 +1,20 @@
 //! Membership and tokens: the configured ones, changed by signed records in which removal wins.
 
+mod glob;
+mod limits;
 mod record;
+mod secret;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_format::Id;
 
+pub use limits::{Action, Limits};
 pub use record::{Access, AdminChange, AdminKey, HubAddress, Removal, Token, hash_token};
+pub use secret::{ISSUER_SEPARATOR, Issuer, hash_issued_name, validate_token_name};
+use secret::{IssuedToken, is_issued_secret};
 
 use crate::{ErrorCode, NodeState, Release, SyncError};
 
@@ -26,6 +33,9 @@ pub struct Membership {
     removed_hubs: BTreeMap<String, Removal>,
     tokens: BTreeMap<Id, Token>,
     revoked_tokens: BTreeSet<Id>,
+    /// The names of those of `tokens` that have limits.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    confined_names: BTreeSet<String>,
     min_epoch: u64,
     #[serde(default)]
     finalized_release: Release,
@@ -65,6 +75,9 @@ impl Membership {
                 *entry = removal.max(*entry);
             }
             AdminChange::AddToken(token) => {
+                if !token.limits.is_empty() {
+                    self.confined_names.insert(token.name.clone());
+                }
                 let entry = self
                     .tokens
                     .entry(token.hash)
@@ -80,6 +93,10 @@ impl Membership {
             }
             AdminChange::RevokeToken { hash } => {
                 self.revoked_tokens.insert(hash);
+            }
+            AdminChange::RevokeIssuedName { issuer_hash, name } => {
+                self.revoked_tokens
+                    .insert(hash_issued_name(issuer_hash, &name));
             }
         }
     }
@@ -209,9 +226,38 @@ impl Membership {
             .map(|token| (token, self.revoked_tokens.contains(&token.hash)))
     }
 
+    /// Returns the created token with `hash`, whatever its state.
+    pub fn find_token(&self, hash: Id) -> Option<&Token> {
+        self.tokens.get(&hash)
+    }
+
+    /// Whether the created token or the issued name with `hash` has been revoked itself.
+    pub fn is_revoked(&self, hash: Id) -> bool {
+        self.revoked_tokens.contains(&hash)
+    }
+
+    /// Returns the name of the token whose secret is `secret`, if that is authentic, whatever its state.
+    pub fn find_token_name(&self, secret: &str) -> Option<String> {
+        if !is_issued_secret(secret) {
+            return Some(self.find_token(hash_token(secret))?.name.clone());
+        }
+        let issued = IssuedToken::parse(secret).ok()?;
+        let key = self.find_token(issued.issuer_hash)?.issuer_key?;
+        issued.is_signed_with(key).then_some(issued.token.name)
+    }
+
+    /// Whether a token named `name` may have limits. Those of an issued one are known only while it is presented.
+    pub fn may_be_confined(&self, name: &str) -> bool {
+        name.contains(ISSUER_SEPARATOR) || self.confined_names.contains(name)
+    }
+
     /// Returns the token whose secret is `secret`, if it is valid at `unix_time` seconds.
-    pub fn authenticate_token(&self, secret: &str, unix_time: u64) -> Result<&Token, SyncError> {
-        self.check_token(hash_token(secret), unix_time)
+    pub fn authenticate_token(
+        &self,
+        secret: &str,
+        unix_time: u64,
+    ) -> Result<Cow<'_, Token>, SyncError> {
+        self.authenticate_on_hub(secret, unix_time, NodeState::Serving, false)
     }
 
     /// As [`Self::authenticate_token`], on a hub in `state`. One that stores no new records refuses an unknown token
@@ -222,33 +268,52 @@ impl Membership {
         unix_time: u64,
         state: NodeState,
         is_stalled: bool,
-    ) -> Result<&Token, SyncError> {
-        let hash = hash_token(secret);
-        if (is_stalled || matches!(state, NodeState::DiskFull | NodeState::Isolated))
-            && !self.tokens.contains_key(&hash)
-        {
-            let message = "the token is not known to this hub, which misses new ones while it has no peer or cannot write";
-            return Err(SyncError::new(ErrorCode::Unavailable, message));
-        }
-        self.check_token(hash, unix_time)
+    ) -> Result<Cow<'_, Token>, SyncError> {
+        let issued = is_issued_secret(secret)
+            .then(|| IssuedToken::parse(secret))
+            .transpose()?;
+        let hash =
+            (issued.as_ref()).map_or_else(|| hash_token(secret), |issued| issued.issuer_hash);
+        let token = match (self.tokens.get(&hash), issued) {
+            (None, _)
+                if is_stalled || matches!(state, NodeState::DiskFull | NodeState::Isolated) =>
+            {
+                let message = "the token is not known to this hub, which misses new ones while it has no peer or cannot write";
+                return Err(SyncError::new(ErrorCode::Unavailable, message));
+            }
+            (None, _) => return Err(make_unknown_token_error()),
+            (Some(token), None) => Cow::Borrowed(token),
+            (Some(issuer), Some(issued)) => Cow::Owned(issued.verify(issuer)?),
+        };
+        self.check_validity(&token, unix_time)?;
+        Ok(token)
     }
 
-    /// Returns the token with `hash`, if it is valid at `unix_time` seconds.
+    /// Returns the created token with `hash`, if it is valid at `unix_time` seconds.
     pub fn check_token(&self, hash: Id, unix_time: u64) -> Result<&Token, SyncError> {
-        let message = match self.tokens.get(&hash) {
-            None => "the token is not known to this cluster".to_owned(),
-            Some(token) if self.revoked_tokens.contains(&hash) => {
-                format!("the token {:?} is revoked", token.name)
-            }
-            Some(token)
-                if token
-                    .expiry_time
-                    .is_some_and(|expiry_time| expiry_time <= unix_time) =>
-            {
-                format!("the token {:?} has expired", token.name)
-            }
-            Some(token) => return Ok(token),
+        let token = self.find_token(hash).ok_or_else(make_unknown_token_error)?;
+        self.check_validity(token, unix_time).map(|()| token)
+    }
+
+    /// Fails if the authenticated `token` or its issuer is revoked, or if it has expired at `unix_time` seconds.
+    pub fn check_validity(&self, token: &Token, unix_time: u64) -> Result<(), SyncError> {
+        let state = if self.is_revoked(token.hash) {
+            "is revoked"
+        } else if token.issuer_hash.is_some_and(|hash| self.is_revoked(hash)) {
+            "is revoked with its issuer"
+        } else if token.expiry_time.is_some_and(|time| time <= unix_time) {
+            "has expired"
+        } else {
+            return Ok(());
         };
+        let message = format!("the token {:?} {state}", token.name);
         Err(SyncError::new(ErrorCode::Unauthenticated, message))
     }
+}
+
+fn make_unknown_token_error() -> SyncError {
+    SyncError::new(
+        ErrorCode::Unauthenticated,
+        "the token is not known to this cluster",
+    )
 }

@@ -6,8 +6,8 @@ use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{FormatError, Id, Kind, Record};
 
-use crate::Release;
-use crate::codec::{read_names, write_names};
+use crate::codec::{read_flag, read_names, read_option, write_names, write_option};
+use crate::{Limits, Release};
 
 const PREAMBLE: [u8; 3] = *b"WA\x01";
 const SIGNATURE_BYTES: usize = 64;
@@ -37,7 +37,7 @@ pub struct HubAddress {
 pub struct Token {
     /// The name in status output and quotas.
     pub name: String,
-    /// The result of [`hash_token`].
+    /// The result of [`hash_token`], or for an issued token of [`crate::hash_issued_name`].
     pub hash: Id,
     /// What the token allows.
     pub access: Access,
@@ -47,6 +47,44 @@ pub struct Token {
     /// The checks whose results the token may record, whatever its `access`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub checks: Vec<String>,
+    /// The branches and paths to which the token is confined.
+    #[serde(default, skip_serializing_if = "Limits::is_empty")]
+    pub limits: Limits,
+    /// For an issuer, the Ed25519 key that verifies its tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issuer_key: Option<Id>,
+    /// For an issued token, which no hub stores, the `hash` of its issuer.
+    #[serde(skip)]
+    pub issuer_hash: Option<Id>,
+}
+
+impl Token {
+    /// Returns a token without an expiry, checks or limits.
+    pub fn new(name: &str, hash: Id, access: Access) -> Self {
+        Self {
+            name: name.to_owned(),
+            hash,
+            access,
+            expiry_time: None,
+            checks: Vec::new(),
+            limits: Limits::default(),
+            issuer_key: None,
+            issuer_hash: None,
+        }
+    }
+
+    /// Whether its record has the form that 0.5.0 cannot decode, and so cannot take for that of an unlimited token.
+    pub fn needs_finalization(&self) -> bool {
+        !self.limits.is_empty() || self.issuer_key.is_some()
+    }
+
+    /// Reads the fields that every form of the record begins with.
+    fn read_fields(reader: &mut Reader<'_>, access: Access) -> Result<Self, FormatError> {
+        let name = reader.read_text("token name", MAX_NAME_BYTES)?;
+        let mut token = Self::new(name, reader.read_id("token hash")?, access);
+        token.expiry_time = Some(reader.read_varint("expiry time")?).filter(|&time| time != 0);
+        Ok(token)
+    }
 }
 
 /// Returns the hash under which hubs know the token `secret`.
@@ -69,6 +107,8 @@ pub enum AdminChange {
     AddToken(Token),
     /// Revokes the token with `hash` permanently.
     RevokeToken { hash: Id },
+    /// Permanently revokes the tokens that the issuer with `issuer_hash` has named `name`, or will.
+    RevokeIssuedName { issuer_hash: Id, name: String },
     /// Makes the hubs abandon a consensus group whose epoch is below `min_epoch`, and form one from their stored tips. No
     /// group forms without it.
     RebuildGroup { min_epoch: u64 },
@@ -177,7 +217,9 @@ impl AdminChange {
                 }
             }
             Self::AddToken(token) => {
+                let is_extended = token.needs_finalization();
                 output.push(match (token.access, token.checks.is_empty()) {
+                    _ if is_extended => 12,
                     (Access::Read, true) => 2,
                     (Access::Write, true) => 3,
                     (Access::Read, false) => 8,
@@ -186,9 +228,19 @@ impl AdminChange {
                 write_bytes(output, token.name.as_bytes());
                 output.extend_from_slice(&token.hash.0);
                 write_varint(output, token.expiry_time.map_or(0, |time| time.max(1)));
-                if !token.checks.is_empty() {
+                if is_extended || !token.checks.is_empty() {
                     write_names(output, &token.checks);
                 }
+                if is_extended {
+                    output.push(u8::from(token.access == Access::Write));
+                    token.limits.write_to(output);
+                    write_option(output, token.issuer_key, |key, output| output.extend(key.0));
+                }
+            }
+            Self::RevokeIssuedName { issuer_hash, name } => {
+                output.push(13);
+                output.extend_from_slice(&issuer_hash.0);
+                write_bytes(output, name.as_bytes());
             }
             Self::RebuildGroup { min_epoch } => {
                 output.push(7);
@@ -226,21 +278,24 @@ impl AdminChange {
                 name: read_name(reader, "hub name")?,
                 removal: Removal::from_generation(reader.read_varint("generation")?),
             },
-            tag @ (2 | 3 | 8 | 9) => Self::AddToken(Token {
+            tag @ (2 | 3 | 8 | 9 | 12) => {
+                let mut token = Token::read_fields(reader, Access::Read)?;
+                if tag >= 8 {
+                    token.checks = read_names(reader, "check name")?;
+                }
+                if matches!(tag, 3 | 9) || (tag == 12 && read_flag(reader)?) {
+                    token.access = Access::Write;
+                }
+                if tag == 12 {
+                    token.limits = Limits::read_from(reader)?;
+                    token.issuer_key = read_option(reader, |reader| reader.read_id("issuer key"))?;
+                }
+                Self::AddToken(token)
+            }
+            13 => Self::RevokeIssuedName {
+                issuer_hash: reader.read_id("issuer hash")?,
                 name: read_name(reader, "token name")?,
-                hash: reader.read_id("token hash")?,
-                access: if matches!(tag, 2 | 8) {
-                    Access::Read
-                } else {
-                    Access::Write
-                },
-                expiry_time: Some(reader.read_varint("expiry time")?).filter(|&time| time != 0),
-                checks: if matches!(tag, 8 | 9) {
-                    read_names(reader, "check name")?
-                } else {
-                    Vec::new()
-                },
-            }),
+            },
             4 => Self::RevokeToken {
                 hash: reader.read_id("token hash")?,
             },

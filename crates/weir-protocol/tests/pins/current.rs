@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use weir_format::{Id, LandingNumber, LandingTerm};
 use weir_protocol::{
-    AdminChange, BranchMessage, BranchRequest, BranchResponse, Capabilities, Hello, LandingKind,
-    LandingRequest, LinkQuality, LockAction, LockOutcome, LockRequest, Message, OrderingMessage,
-    Release, Welcome,
+    Access, AdminChange, BranchMessage, BranchRequest, BranchResponse, Capabilities, Hello,
+    LandingKind, LandingRequest, Limits, LinkQuality, LockAction, LockOutcome, LockRequest,
+    Message, OrderingMessage, Release, Token, Welcome, hash_token,
 };
 
 use crate::previous::{create_hello, create_welcome};
@@ -29,6 +29,7 @@ pub(crate) fn list_messages() -> Vec<Message> {
             source: Id([1; 32]),
             branch: "main".into(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Cancellation,
         })),
@@ -48,13 +49,26 @@ pub(crate) fn list_messages() -> Vec<Message> {
             source: Id([1; 32]),
             branch: "main".into(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind: LandingKind::ForkQuery,
         })),
     ]
     .into_iter()
     .chain(crate::controls::list_messages())
+    .chain([create_request(BranchRequest::Land(LandingRequest {
+        source: Id([1; 32]),
+        branch: "main".into(),
+        message: None,
+        limits: create_limits(),
+        requested_by: Some("ci/7".into()),
+        kind: LandingKind::Explicit,
+    }))])
     .collect()
+}
+
+fn create_limits() -> Limits {
+    Limits::new(vec!["a/*".into()], vec!["docs".into()]).unwrap()
 }
 
 fn create_request(request: BranchRequest) -> Message {
@@ -86,5 +100,19 @@ pub(crate) fn list_ordering_messages() -> Vec<OrderingMessage> {
 }
 
 pub(crate) fn list_admin_changes() -> Vec<AdminChange> {
-    vec![AdminChange::Finalize { release: RELEASE }]
+    vec![
+        AdminChange::Finalize { release: RELEASE },
+        AdminChange::AddToken(Token {
+            limits: create_limits(),
+            ..Token::new("agent", hash_token("agent"), Access::Write)
+        }),
+        AdminChange::AddToken(Token {
+            issuer_key: Some(hash_token("key")),
+            ..Token::new("ci", hash_token("ci"), Access::Read)
+        }),
+        AdminChange::RevokeIssuedName {
+            issuer_hash: hash_token("ci"),
+            name: "ci/7".into(),
+        },
+    ]
 }

@@ -159,6 +159,7 @@ fn list_branch_requests() -> Vec<BranchRequest> {
             source: FIRST_ID,
             branch: "main".into(),
             message: message.map(Into::into),
+            limits: Default::default(),
             requested_by: requested_by.map(Into::into),
             kind,
         }));
@@ -566,11 +567,9 @@ pub(crate) fn list_admin_changes() -> Vec<AdminChange> {
     for access in [Access::Read, Access::Write] {
         for (expiry_time, checks) in [(None, vec![]), (Some(1_800_000_000), vec!["unit".into()])] {
             changes.push(AdminChange::AddToken(Token {
-                name: "token".into(),
-                hash: FIRST_ID,
-                access,
                 expiry_time,
                 checks,
+                ..Token::new("token", FIRST_ID, access)
             }));
         }
     }

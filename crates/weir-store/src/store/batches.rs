@@ -81,7 +81,7 @@ impl Store {
     /// Returns the name of the token that first pushed the manifest `id`, if this store has its batch.
     pub fn find_pusher(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
         let text = self.find_pusher_text(id)?;
-        Ok(text.map(|text| Pusher::parse(&text).token_name.to_owned()))
+        Ok(text.map(|text| Pusher::parse(&text).token_name.into_owned()))
     }
 
     /// Returns the text of the least [`Pusher`] of the manifest `id`.

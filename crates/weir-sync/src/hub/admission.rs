@@ -3,19 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::{Id, Kind, Lane, Record};
-use weir_protocol::TOKEN_FLUSH_TIMEOUT;
+use weir_format::{Id, Kind, Lane, Pusher, Record};
+use weir_protocol::{Action, TOKEN_FLUSH_TIMEOUT};
 use weir_store::{StoreError, VerifiedRecords};
 
 use super::Hub;
 use super::peers::Peer;
 use super::pushes::{AdmittedPush, Caller};
-use super::quotas::get_token_name;
+use crate::authorization::{find_refused_manifest, log_refusal};
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::Role;
-use crate::{
-    Access, AdminChange, ConnectionId, ErrorCode, Hello, Message, NodeState, Removal, SyncError,
-};
+use crate::{AdminChange, ConnectionId, ErrorCode, Hello, Message, NodeState, Removal, SyncError};
 
 /// An isolation shorter than this only delays pushes, since it is usually a burst of load.
 const ISOLATION_GRACE_PERIOD: Duration = Duration::from_millis(2500);
@@ -111,14 +109,22 @@ impl Hub {
         );
         let token = match (self.replica.get_state(), token) {
             (NodeState::Recovering, Ok(token)) => token,
-            (_, token) if self.is_answering_clients() => token?,
+            (_, token) if self.is_answering_clients() => token.inspect_err(|error| {
+                if !error.code.is_retryable() {
+                    let name = self.administration.membership.find_token_name(secret);
+                    log_refusal(
+                        name.as_deref(),
+                        format_args!("a connection of {:?}: {error}", hello.name),
+                    );
+                }
+            })?,
             _ => return Err(self.make_state_error()),
         };
+        let name = format!("{}/{}", Pusher::escape_name(&token.name), hello.name);
         let role = Role::Client {
             access: token.access,
-            token_hash: Some(token.hash),
+            token: Some(token.into_owned().into()),
         };
-        let name = format!("{}/{}", token.name, hello.name);
         self.replica.send_welcome(id, role, name.into(), hello);
         if hello.lane == Lane::Small {
             self.branches.attach_connection(&mut self.replica, id);
@@ -144,11 +150,7 @@ impl Hub {
         let is_recovering = self.replica.get_state() == NodeState::Recovering;
         let mut refusals = Vec::new();
         for (&id, connection) in &self.replica.connections {
-            let Role::Client {
-                token_hash: Some(hash),
-                ..
-            } = connection.role
-            else {
+            let Some(token) = connection.get_token() else {
                 continue;
             };
             if let Some(error) = &state_error
@@ -158,8 +160,9 @@ impl Hub {
             } else if let Err(error) = self
                 .administration
                 .membership
-                .check_token(hash, self.replica.unix_time)
+                .check_validity(token, self.replica.unix_time)
             {
+                log_refusal(Some(&token.name), &error);
                 refusals.push((id, error));
             }
         }
@@ -178,20 +181,8 @@ impl Hub {
     fn apply_membership(&mut self, previous_changes: &[AdminChange]) {
         self.mark_store_finalized();
         let membership = self.administration.membership.clone();
-        let previous = self.replica.shared.get_membership();
-        let revoked_names = membership
-            .list_tokens()
-            .filter(|(token, is_revoked)| {
-                *is_revoked
-                    && previous
-                        .check_token(token.hash, self.replica.unix_time)
-                        .is_ok()
-            })
-            .map(|(token, _)| token.name.as_str())
-            .collect();
-        self.pushes
-            .reject_revoked(&mut self.replica, &revoked_names);
         self.replica.shared.set_membership(membership.clone());
+        self.pushes.reject_revoked(&mut self.replica);
         self.branches.set_membership(&membership);
         self.peers.apply_membership(&self.replica, &membership);
         self.disconnect_outdated_peers();
@@ -218,7 +209,7 @@ impl Hub {
         let Some(connection) = self.replica.connections.get(&id) else {
             return;
         };
-        let Role::Client { access, .. } = connection.role else {
+        let Some(token) = connection.get_token().cloned() else {
             return self.replica.refuse_message(id);
         };
         let caller = Caller {
@@ -239,11 +230,12 @@ impl Hub {
             && let Err(error) = self.branches.check_backlog(&self.replica, id)
         {
             admitted.reject(&mut self.replica, error)
-        } else if access == Access::Write || result.as_ref().is_ok_and(is_query) {
-            self.finish_push_verification(admitted, push, result)
-        } else {
-            let error = SyncError::new(ErrorCode::PermissionDenied, "the token is read-only");
+        } else if let Err(error) = token.authorize(Action::Write)
+            && !result.as_ref().is_ok_and(is_query)
+        {
             admitted.reject(&mut self.replica, error)
+        } else {
+            self.finish_push_verification(admitted, push, result)
         }
     }
 
@@ -289,22 +281,33 @@ impl Hub {
         push: WirePush,
         result: Result<PreparedPush, StoreError>,
     ) {
-        match result {
-            Ok(prepared) => self.admit_push(admitted, prepared),
-            Err(StoreError::MissingBase(base)) => match self.check_capacity(&admitted) {
-                Ok(()) => self
-                    .pushes
-                    .wait_for_base(&mut self.replica, admitted, push, base),
-                Err(error) => admitted.reject(&mut self.replica, error),
-            },
-            Err(error) => admitted.reject(&mut self.replica, error.into()),
+        // A client that has left sends its push again.
+        let Some(token) = admitted.find_token(&self.replica) else {
+            return;
+        };
+        let (awaited_id, refusal) = match result {
+            Ok(prepared) => {
+                match find_refused_manifest(token, &self.replica.store, &prepared.new_records) {
+                    None => return self.admit_push(admitted, prepared),
+                    Some((id, error)) => (id, Some(error)),
+                }
+            }
+            Err(StoreError::MissingBase(base)) => (base, None),
+            Err(error) => return admitted.reject(&mut self.replica, error.into()),
+        };
+        match self.check_capacity(&admitted) {
+            Ok(()) => {
+                self.pushes
+                    .wait_for_base(&mut self.replica, admitted, push, awaited_id, refusal)
+            }
+            Err(error) => admitted.reject(&mut self.replica, error),
         }
     }
 
     fn admit_push(&mut self, mut admitted: AdmittedPush, prepared: PreparedPush) {
         self.replica.token_counters.record_push(
             self.replica.now,
-            get_token_name(&admitted.sender),
+            &Pusher::parse_name(&admitted.sender),
             prepared.new_records.body().len(),
         );
         admitted.is_administrative = prepared.is_administrative();

@@ -30,6 +30,8 @@ pub(super) struct Administration {
     hub_revocations: BTreeMap<String, Bytes>,
     /// The hubs whose removal is durable in the store.
     pub stored_removals: BTreeSet<String>,
+    /// Whether changes are logged. Those that the hub reads at its start were logged before.
+    pub is_audited: bool,
     drain: Drain,
 }
 
@@ -57,6 +59,7 @@ impl Administration {
             unstored_revocations: BTreeSet::new(),
             hub_revocations: BTreeMap::new(),
             stored_removals: BTreeSet::new(),
+            is_audited: false,
             drain: Drain::NotRemoved,
         }
     }
@@ -117,6 +120,9 @@ impl Administration {
 
     /// Applies `change`, which is that of the verified record `content`.
     fn apply_change(&mut self, change: AdminChange, content: &[u8]) {
+        if self.is_audited {
+            super::audit::log_admin_change(&change, &self.membership);
+        }
         let content = Bytes::copy_from_slice(content);
         if let AdminChange::RemoveHub {
             name,
@@ -127,7 +133,10 @@ impl Administration {
         }
         let records = match change {
             AdminChange::AddToken(_) => None,
-            AdminChange::RevokeToken { hash } if !self.configured_tokens.contains(&hash) => {
+            AdminChange::RevokeToken { hash } if self.configured_tokens.contains(&hash) => {
+                Some(&mut self.hub_records)
+            }
+            AdminChange::RevokeToken { .. } | AdminChange::RevokeIssuedName { .. } => {
                 self.unstored_revocations.insert(content.clone());
                 Some(&mut self.token_revocations)
             }

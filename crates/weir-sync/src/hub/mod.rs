@@ -4,6 +4,7 @@
 //! here, and decides what to admit in `admission`.
 
 mod admission;
+mod audit;
 mod branches;
 mod catch_up;
 mod deltas;
@@ -165,6 +166,7 @@ impl Hub {
             let message = format!("ignoring the hubs in the position file: {error}");
             hub.replica.log_warning(message);
         }
+        hub.administration.is_audited = true;
         hub.recovery.check_local_state(
             &mut hub.replica,
             &mut hub.peers,

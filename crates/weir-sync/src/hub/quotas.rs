@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use weir_format::Pusher;
 use weir_store::Store;
 
 use super::HubOutput;
@@ -14,11 +15,6 @@ pub(super) struct Quotas {
     is_counting: bool,
 }
 
-/// Returns the token's part of a sender's name, which is `TOKEN` or `TOKEN/LABEL`.
-pub(super) fn get_token_name(sender: &str) -> &str {
-    sender.split_once('/').map_or(sender, |(token, _)| token)
-}
-
 fn find_exceeded_tokens(store: &Store, max_deferred_count: usize) -> BTreeSet<String> {
     let (mut counts, mut cursor) = (BTreeMap::<String, usize>::new(), 0);
     loop {
@@ -27,7 +23,7 @@ fn find_exceeded_tokens(store: &Store, max_deferred_count: usize) -> BTreeSet<St
         cursor = last.sequence;
         for run in page.chunk_by(|first, second| first.arrival.sender == second.arrival.sender) {
             *counts
-                .entry(get_token_name(&run[0].arrival.sender).to_owned())
+                .entry(Pusher::parse_name(&run[0].arrival.sender).into_owned())
                 .or_default() += run.len();
         }
     }
@@ -37,8 +33,8 @@ fn find_exceeded_tokens(store: &Store, max_deferred_count: usize) -> BTreeSet<St
 
 impl Quotas {
     pub(crate) fn check_sender(&self, replica: &Replica, sender: &str) -> Result<(), SyncError> {
-        let token = get_token_name(sender);
-        if !self.exceeded_tokens.contains(token) {
+        let token = Pusher::parse_name(sender);
+        if !self.exceeded_tokens.contains(&*token) {
             return Ok(());
         }
         let limit = replica.tuning.max_deferred_count_per_token;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_format::Id;
+use weir_protocol::{ISSUER_SEPARATOR, hash_issued_name};
 
 use crate::replica::Replica;
 use crate::{ErrorCode, Membership, SyncError};
@@ -16,8 +17,16 @@ pub(super) struct RevokedNames {
     /// The hashes of each one's other tokens. Their expiry depends on the clock, so it is evaluated at each use.
     unrevoked_hashes: BTreeMap<String, Vec<Id>>,
     revocation_counts: BTreeMap<String, u64>,
-    /// The membership from which both were computed.
+    /// The hashes of the issuers of each name, revoked or not.
+    issuer_hashes: BTreeMap<String, Vec<Id>>,
+    /// The membership from which these were computed.
     membership: Arc<Membership>,
+}
+
+/// Returns `name`, or its issuer's if it is that of an issued token.
+fn get_created_name(name: &str) -> &str {
+    name.split_once(ISSUER_SEPARATOR)
+        .map_or(name, |(issuer_name, _)| issuer_name)
 }
 
 impl RevokedNames {
@@ -25,7 +34,29 @@ impl RevokedNames {
     pub(super) fn count_revocations(&mut self, replica: &Replica, token_name: Option<&str>) -> u64 {
         let Some(name) = token_name else { return 0 };
         self.update_names(replica);
-        self.revocation_counts.get(name).copied().unwrap_or(0)
+        self.get_count(name)
+    }
+
+    /// As [`Self::count_revocations`], at the last [`Self::update_names`]. An issued name also counts its issuer's.
+    pub(super) fn get_count(&self, name: &str) -> u64 {
+        let issuer_name = get_created_name(name);
+        let count = self
+            .revocation_counts
+            .get(issuer_name)
+            .copied()
+            .unwrap_or(0);
+        let issuers = self.issuer_hashes.get(issuer_name).into_iter().flatten();
+        count
+            + issuers
+                .filter(|&&hash| self.is_issued_name_revoked(hash, name))
+                .count() as u64
+    }
+
+    fn is_issued_name_revoked(&self, issuer_hash: Id, name: &str) -> bool {
+        name.contains(ISSUER_SEPARATOR)
+            && self
+                .membership
+                .is_revoked(hash_issued_name(issuer_hash, name))
     }
 
     /// Fails if `token_name` is revoked, or has been since it had `revocation_count` revoked tokens. The error is
@@ -38,10 +69,16 @@ impl RevokedNames {
     ) -> Result<(), SyncError> {
         let current_count = self.count_revocations(replica, token_name);
         let is_outdated = revocation_count.is_some_and(|count| count < current_count);
-        let is_valid = |&hash: &Id| self.membership.check_token(hash, replica.unix_time).is_ok();
         let has_no_valid_token = |name: &str| {
-            let hashes = self.unrevoked_hashes.get(name);
-            hashes.is_some_and(|hashes| !hashes.iter().any(is_valid))
+            let is_valid = |&hash: &Id| {
+                self.membership.check_token(hash, replica.unix_time).is_ok()
+                    && !self.is_issued_name_revoked(hash, name)
+            };
+            let hashes = match name.split_once(ISSUER_SEPARATOR) {
+                Some((issuer_name, _)) => self.issuer_hashes.get(issuer_name),
+                None => self.unrevoked_hashes.get(name),
+            };
+            current_count > 0 && hashes.is_some_and(|hashes| !hashes.iter().any(is_valid))
         };
         match token_name.filter(|&name| is_outdated || has_no_valid_token(name)) {
             None => Ok(()),
@@ -55,13 +92,18 @@ impl RevokedNames {
         }
     }
 
-    fn update_names(&mut self, replica: &Replica) {
+    pub(super) fn update_names(&mut self, replica: &Replica) {
         let membership = replica.shared.get_membership();
         if Arc::ptr_eq(&membership, &self.membership) {
             return;
         }
         self.revocation_counts.clear();
+        self.issuer_hashes.clear();
         for (token, is_revoked) in membership.list_tokens() {
+            if token.issuer_key.is_some() {
+                let hashes = self.issuer_hashes.entry(token.name.clone());
+                hashes.or_default().push(token.hash);
+            }
             if is_revoked {
                 *self
                     .revocation_counts

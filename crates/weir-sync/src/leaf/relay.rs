@@ -201,7 +201,7 @@ impl RelayLink {
         }
         let role = Role::Client {
             access: Access::Read,
-            token_hash: None,
+            token: None,
         };
         replica.send_welcome(id, role, hello.name.as_str().into(), &hello);
         Ok(())

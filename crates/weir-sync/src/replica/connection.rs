@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_format::{Id, Lane, VersionVector};
+use weir_format::{Lane, VersionVector};
 use weir_protocol::BranchMessage;
 
 use super::{FetchRequest, TICK_INTERVAL};
-use crate::{Access, Capabilities, Identity, ListingQuery, Message, Release, Time, Tuning};
+use crate::{Access, Capabilities, Identity, ListingQuery, Message, Release, Time, Token, Tuning};
 
 /// The heartbeat interval of a hub or relay on a connection that carries no feed.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ pub(crate) enum Role {
     /// A leaf or another client. A relay's clients have no token.
     Client {
         access: Access,
-        token_hash: Option<Id>,
+        token: Option<Arc<Token>>,
     },
     /// A hub or a relay, as seen by a leaf.
     Upstream,
@@ -149,6 +149,14 @@ impl Connection {
             Message::Branch(BranchMessage::Pages(_)) => self.queries.remove(&None),
             _ => None,
         };
+    }
+
+    /// Returns the token of a hub's client.
+    pub(crate) fn get_token(&self) -> Option<&Arc<Token>> {
+        match &self.role {
+            Role::Client { token, .. } => token.as_ref(),
+            _ => None,
+        }
     }
 
     /// Whether this is a client's first connection: each client has one in the small lane.

@@ -2,11 +2,70 @@
 
 use std::sync::Arc;
 
-use weir_format::{Lane, Origin};
+use weir_format::{Artifact, Lane, Origin, Pusher, Reference};
 use weir_store::{Presence, VerifiedRecords};
 
-use crate::ConnectionId;
-use crate::replica::{NodeRole, Replica};
+use crate::replica::{FetchPurpose, NodeRole, Replica};
+use crate::{ConnectionId, Token, authorize_manifest, log_refusal};
+
+/// Removes the new manifests that the client on the connection `id` could not have pushed, if it is confined or a
+/// confined token has asked for them. Any other client may supply what a manifest of an unconfined one references.
+pub(super) fn remove_refused_manifests(
+    replica: &Replica,
+    id: ConnectionId,
+    purpose: &FetchPurpose,
+    records: &mut VerifiedRecords,
+) {
+    let token = match replica.connections.get(&id) {
+        Some(connection) => connection.get_token(),
+        // Nothing says any more who has sent them.
+        None if replica.is_hub() => {
+            return records.retain(|record| record.kind != weir_format::Kind::Manifest);
+        }
+        None => None,
+    };
+    let Some(token) =
+        token.filter(|token| !token.limits.is_empty() || has_confined_pusher(replica, purpose))
+    else {
+        return;
+    };
+    let mut refused = Vec::new();
+    for artifact in records.artifacts() {
+        if let Artifact::Manifest(manifest) = artifact
+            && let Err(error) = authorize_manifest(token, &replica.store, manifest)
+        {
+            log_refusal(
+                Some(&token.name),
+                format_args!("the fetched manifest {}: {error}", manifest.id()),
+            );
+            refused.push(Reference::manifest(manifest.id()));
+        }
+    }
+    records.retain(|record| !refused.contains(&record.reference()));
+}
+
+/// Whether a token that may have limits has pushed a deferred manifest for which a fetch with `purpose` was sent.
+fn has_confined_pusher(replica: &Replica, purpose: &FetchPurpose) -> bool {
+    let FetchPurpose::MissingArtifacts { deferred, .. } = purpose else {
+        return false;
+    };
+    let membership = replica.shared.get_membership();
+    let entries = deferred
+        .iter()
+        .filter_map(|&reference| replica.store.get_deferred(reference));
+    (entries.filter_map(|entry| entry.arrival.pushed_by.clone()))
+        .any(|text| membership.may_be_confined(&Pusher::parse_name(&text)))
+}
+
+/// Returns the pusher to record for what `token` has supplied. Without one, the leader would ignore its limits.
+fn describe_confined_pusher(replica: &Replica, token: &Token) -> Option<Arc<str>> {
+    let pusher = Pusher {
+        unix_time: replica.unix_time,
+        token_name: token.name.as_str().into(),
+        revocation_count: 0,
+    };
+    (!token.limits.is_empty()).then(|| pusher.to_string().into())
+}
 
 /// Appends the fetched records that are still needed, and returns whether there were any.
 ///
@@ -21,6 +80,8 @@ pub(crate) fn store_fetched(
         .connections
         .get(&id)
         .map_or_else(Arc::default, |connection| connection.name.clone());
+    let pushed_by = (replica.connections.get(&id))
+        .and_then(|connection| describe_confined_pusher(replica, connection.get_token()?));
     let lane = if records.body().len() > replica.tuning.bulk_threshold_bytes {
         Lane::Bulk
     } else {
@@ -46,7 +107,11 @@ pub(crate) fn store_fetched(
         let (mut records, mut presences) = (records.clone(), presences.iter());
         records.retain(|_| presences.next() == Some(&Some(presence)));
         let record_count = records.records().len() as u64;
-        if replica.append(origin, records, sender.clone()).is_ok() {
+        let pushed_by = pushed_by.clone().filter(|_| presence == Presence::Absent);
+        if replica
+            .append_pushed(origin, records, sender.clone(), pushed_by)
+            .is_ok()
+        {
             replica.counters.fetched_artifact_count += record_count;
             if presence == Presence::Damaged {
                 replica.counters.repaired_artifact_count += record_count;

@@ -517,7 +517,7 @@ mod tests {
         flush(&mut replica);
         let role = Role::Client {
             access: Access::Write,
-            token_hash: None,
+            token: None,
         };
         let id = add_connection(&mut replica, "other", role);
         add_connection(&mut replica, "sender", Role::Dialing);

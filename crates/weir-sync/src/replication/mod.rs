@@ -328,7 +328,10 @@ impl Replication {
             };
             return replica.events.push_back(Event::Fetched(reply));
         }
-        let has_progress = records.is_some_and(|records| store_fetched(replica, id, records));
+        let has_progress = records.is_some_and(|mut records| {
+            fetched_records::remove_refused_manifests(replica, id, &request.purpose, &mut records);
+            store_fetched(replica, id, records)
+        });
         let mut remaining = request.references.split_off(searched_count);
         remaining.retain(|&reference| replica.needs_artifact(reference));
         if has_progress && !remaining.is_empty() {

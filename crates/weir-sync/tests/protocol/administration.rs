@@ -11,11 +11,8 @@ use crate::support::*;
 
 pub(crate) fn make_token(secret: &str, expiry_time: Option<u64>) -> AdminChange {
     AdminChange::AddToken(Token {
-        name: secret.to_owned(),
-        hash: hash_token(secret),
-        access: Access::Write,
         expiry_time,
-        checks: Vec::new(),
+        ..Token::new(secret, hash_token(secret), Access::Write)
     })
 }
 

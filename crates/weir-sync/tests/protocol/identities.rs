@@ -124,6 +124,7 @@ fn pushes_and_landings_use_the_token_of_their_identity() {
             source: ids[0],
             branch: "main".to_owned(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Explicit,
         }))

@@ -390,6 +390,7 @@ fn a_pull_that_waits_for_a_tip_with_a_destroyed_blob_names_that_blob() {
         source: history.manifest_id,
         branch: "main".to_owned(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
     });
     cluster

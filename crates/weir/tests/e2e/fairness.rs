@@ -29,6 +29,7 @@ async fn flood_landings(config: &ClientConfig, source: Id) -> SyncError {
                 source,
                 branch: "main".to_owned(),
                 message: None,
+                limits: Default::default(),
                 requested_by: None,
                 kind: LandingKind::Explicit,
             });

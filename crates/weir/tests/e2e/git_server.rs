@@ -21,7 +21,7 @@ use crate::support::{
 };
 
 /// `weir git serve` on a leaf of its own, whose token is read-only.
-struct Server {
+pub(crate) struct Server {
     process: Child,
     url: String,
     certificate_path: String,
@@ -29,7 +29,7 @@ struct Server {
 }
 
 impl Server {
-    fn start(cluster: &Cluster, name: &str) -> Self {
+    pub(crate) fn start(cluster: &Cluster, name: &str) -> Self {
         let leaf = cluster.clone_with_token(name, &["--read-only"]);
         let (process, url, certificate_path) = Self::spawn_process(&leaf);
         Self {
@@ -77,8 +77,8 @@ impl Drop for Server {
 }
 
 /// A git repository, and the token of the person who uses it.
-struct Person {
-    directory: PathBuf,
+pub(crate) struct Person {
+    pub directory: PathBuf,
     token: String,
 }
 
@@ -93,9 +93,25 @@ impl Person {
         let token = cluster
             .run_admin_command(&[&["token", "create", name], token_options].concat())
             .expect_json();
+        Self::clone_with_secret(
+            cluster,
+            server,
+            name,
+            &get_string(&token, "token"),
+            clone_options,
+        )
+    }
+
+    pub(crate) fn clone_with_secret(
+        cluster: &Cluster,
+        server: &Server,
+        name: &str,
+        secret: &str,
+        clone_options: &[&str],
+    ) -> Self {
         let person = Self {
             directory: cluster.get_root().join(name),
-            token: get_string(&token, "token"),
+            token: secret.to_owned(),
         };
         fs::create_dir(&person.directory).unwrap();
         let trust_option = format!("--config=http.sslCAInfo={}", server.certificate_path);
@@ -114,7 +130,7 @@ impl Person {
         person
     }
 
-    fn try_git(&self, arguments: &[&str]) -> Outcome {
+    pub(crate) fn try_git(&self, arguments: &[&str]) -> Outcome {
         Command::new("git")
             .current_dir(&self.directory)
             .env_clear()
@@ -135,7 +151,7 @@ impl Person {
     }
 
     #[track_caller]
-    fn run_git(&self, arguments: &[&str]) -> String {
+    pub(crate) fn run_git(&self, arguments: &[&str]) -> String {
         self.try_git(arguments)
             .expect_success()
             .trim_end()

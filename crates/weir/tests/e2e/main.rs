@@ -11,6 +11,7 @@ mod cluster_epochs;
 mod commit_and_land;
 mod compatibility;
 mod concurrency;
+mod confinement;
 mod daemon;
 mod deferral;
 mod disk_space;

@@ -98,6 +98,7 @@ impl LedgerClients {
                         branch: GATED_BRANCH.to_owned(),
                         message: None,
                         kind: LandingKind::Explicit,
+                        limits: Default::default(),
                         requested_by: Some(
                             choose(random, &[ALLOWED_TOKEN, ALLOWED_TOKEN, "other"]).to_owned(),
                         ),

@@ -496,6 +496,7 @@ fn build_request(
             source: task.source,
             branch: task.target_branch.to_owned(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind: task.kind,
         })),

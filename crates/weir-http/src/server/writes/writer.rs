@@ -119,7 +119,15 @@ impl Writer {
 
     /// Stores a push on two hubs, and returns the state of each manifest.
     async fn store_push(&self, push: EncodedPush) -> ApiResult<(Vec<ManifestResult>, HubNames)> {
-        let check_push = |queries: &LocalQueries| {
+        let caller = self.caller.clone();
+        let check_push = move |queries: &LocalQueries| {
+            // A refused request stores none of its groups.
+            if !caller.token.limits.is_empty() {
+                let manifests = queries.store().verify_records(&push.manifest_records)?;
+                let refusal =
+                    weir_sync::find_refused_manifest(&caller.token, queries.store(), &manifests);
+                caller.check_permission(refusal.map_or(Ok(()), |(_, error)| Err(error)))?;
+            }
             let records = push.content_records.iter().chain(&push.manifest_records);
             let is_one_group = group_records(records.cloned()).len() <= 1;
             Ok((is_one_group && push.is_complete(queries.store()), push))
@@ -168,7 +176,7 @@ impl Writer {
         stream::iter(group_records(records))
             .map(|group| {
                 self.context
-                    .push_records(group, require_visible, &self.caller.name)
+                    .push_records(group, require_visible, &self.caller)
             })
             .buffered(PIPELINE_DEPTH)
             .try_concat()

@@ -219,6 +219,7 @@ impl Forwarder {
             return None;
         }
         let pending = self.remove_request(number)?;
+        crate::hub::audit::log_answer(&pending.request, result);
         if let Ok(BranchResponse::Landing(outcome)) = result {
             let latency = replica.get_age(pending.start_time);
             replica.counters.record_landing(outcome, latency);

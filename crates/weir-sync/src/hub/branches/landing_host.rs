@@ -16,7 +16,7 @@ use super::sources::{Continuation, SourceQuorum};
 use crate::hub::revocations::RevokedNames;
 use crate::job::Output;
 use crate::replica::Replica;
-use crate::{ErrorCode, SyncError};
+use crate::{ErrorCode, Membership, SyncError};
 
 pub(super) struct LandingHost<'a> {
     pub(super) replica: &'a mut Replica,
@@ -29,6 +29,24 @@ pub(super) struct LandingHost<'a> {
     pub(super) answers: &'a mut Vec<(u64, Result<Answer, SyncError>)>,
 }
 
+impl LandingHost<'_> {
+    /// Peers get a batch of the small lane before its fsync, and on the connection that later carries its entry.
+    fn append_batch(
+        &mut self,
+        records: VerifiedRecords,
+        pushed_by: Option<Arc<str>>,
+    ) -> Result<(), SyncError> {
+        if let Some(fault) = self.replica.storage.describe_fault() {
+            return Err(SyncError::new(ErrorCode::StorageFailure, fault));
+        }
+        let origin = self.replica.get_origins()[Lane::Small as usize];
+        let sender = self.replica.name.clone();
+        self.replica
+            .append_pushed(origin, records, sender, pushed_by)?;
+        Ok(())
+    }
+}
+
 impl weir_landing::Host for LandingHost<'_> {
     fn get_unix_time(&self) -> u64 {
         self.replica.unix_time
@@ -36,6 +54,10 @@ impl weir_landing::Host for LandingHost<'_> {
 
     fn is_finalized(&self) -> bool {
         self.replica.shared.get_membership().is_finalized()
+    }
+
+    fn get_membership(&self) -> Arc<Membership> {
+        self.replica.shared.get_membership()
     }
 
     fn is_visible(&self, id: Id) -> Result<bool, weir_store::StoreError> {
@@ -63,20 +85,13 @@ impl weir_landing::Host for LandingHost<'_> {
             .spawn_job(move |_| Output::Branch(BranchJobOutput::Landing(number, job.run())));
     }
 
-    /// Peers get a batch of the small lane before its fsync, and on the connection that later carries its entry.
     fn append_records(
         &mut self,
         records: VerifiedRecords,
         token_name: Option<Arc<str>>,
     ) -> Result<(), SyncError> {
-        if let Some(fault) = self.replica.storage.describe_fault() {
-            return Err(SyncError::new(ErrorCode::StorageFailure, fault));
-        }
-        let origin = self.replica.get_origins()[Lane::Small as usize];
-        let sender = self.replica.name.clone();
-        self.replica
-            .append_pushed(origin, records, sender, token_name)?;
-        Ok(())
+        let pushed_by = token_name.map(|name| Pusher::escape_name(&name).into());
+        self.append_batch(records, pushed_by)
     }
 
     fn propose(&mut self, branch: &str, proposal: Proposal) -> Option<TipPosition> {
@@ -96,11 +111,11 @@ impl weir_landing::Host for LandingHost<'_> {
             // they have lost this entry.
             let pusher = Pusher {
                 unix_time: self.replica.unix_time,
-                token_name: "",
+                token_name: "".into(),
                 revocation_count: 0,
             };
             let pushed_by = Some(pusher.to_string().into());
-            if let Err(error) = self.append_records(VerifiedRecords::default(), pushed_by) {
+            if let Err(error) = self.append_batch(VerifiedRecords::default(), pushed_by) {
                 tracing::debug!(%error, position.index, "a tip log entry has no batch");
             }
         }

@@ -12,7 +12,7 @@ use weir_history::History;
 use weir_landing::{Answer, Leader, LedgerTask};
 use weir_protocol::{
     BranchRecord, BranchRequest, BranchResponse, Companion, Fence, LandingKind, LandingOutcome,
-    LandingRequest, LockAction, LockOutcome, OrderingMessage, Policy, RefusalReason,
+    LandingRequest, Limits, LockAction, LockOutcome, OrderingMessage, Policy, RefusalReason,
 };
 
 use self::fences::Fences;
@@ -62,8 +62,8 @@ impl Origin {
     }
 }
 
-/// The source, the branch, the token and the kind of a landing. A policy may give each token another answer.
-type LandingKey = (Id, String, Option<String>, LandingKind);
+/// The source, the branch, the token, the kind and the limits of a landing. A policy may give each token another answer.
+type LandingKey = (Id, String, Option<String>, LandingKind, Limits);
 
 /// A landing with all the concurrent requests for it. Retries of a slow merge thus share one.
 pub(super) struct PendingLanding {
@@ -564,6 +564,7 @@ impl Leading {
             request.branch.clone(),
             request.requested_by.clone(),
             request.kind,
+            request.limits.clone(),
         );
         let ticket = match self.tickets.entry(key) {
             Entry::Occupied(entry) => {
@@ -664,6 +665,7 @@ impl Leading {
                     request.branch,
                     request.requested_by,
                     request.kind,
+                    request.limits,
                 );
                 self.tickets.remove(&key);
             }
@@ -675,7 +677,13 @@ impl Leading {
                     if self.leader.has_stack_checks() {
                         self.tickets.clear();
                     }
-                    let first_key = (*id, String::new(), None, LandingKind::Explicit);
+                    let first_key = (
+                        *id,
+                        String::new(),
+                        None,
+                        LandingKind::Explicit,
+                        Limits::default(),
+                    );
                     while let Some((key, _)) = self.tickets.range(&first_key..).next()
                         && key.0 == *id
                     {

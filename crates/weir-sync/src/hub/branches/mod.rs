@@ -225,9 +225,8 @@ impl Branches {
     ) {
         match (&replica.connections[&id].role, message) {
             (
-                &Role::Client {
-                    token_hash: Some(token_hash),
-                    ..
+                Role::Client {
+                    token: Some(token), ..
                 },
                 BranchMessage::Request {
                     request_id,
@@ -235,10 +234,13 @@ impl Branches {
                 },
             ) => {
                 let caller = Caller::Client(id, request_id);
-                let token = membership.check_token(token_hash, replica.unix_time);
-                match token.and_then(|token| request.authorize(token)) {
+                let validity = membership.check_validity(token, replica.unix_time);
+                match validity.and_then(|()| request.authorize(token)) {
                     Ok(()) => self.forwarder.add_request(replica, caller, request),
-                    Err(error) => caller.reply(replica, Err(error)),
+                    Err(error) => {
+                        crate::log_refusal(Some(&token.name), &error);
+                        caller.reply(replica, Err(error))
+                    }
                 }
             }
             (Role::Client { .. }, BranchMessage::FetchPages { head, known }) => {

@@ -188,7 +188,7 @@ mod tests {
             "leaf",
             Role::Client {
                 access: crate::Access::Read,
-                token_hash: None,
+                token: None,
             },
         );
         let origin = append_blob(&mut replica, b"content").origin;

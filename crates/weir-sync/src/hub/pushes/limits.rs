@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use weir_format::limits::MAX_PENDING_PUSH_COUNT;
-use weir_format::{Lane, PerLane};
+use weir_format::{Lane, PerLane, Pusher};
 
-use crate::hub::quotas::get_token_name;
+use crate::authorization::log_refusal;
 use crate::hub::revocations::RevokedNames;
 use crate::replica::Replica;
-use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time};
+use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time, Token};
 
 /// An amount that is part of a total until it is dropped.
 #[derive(Debug)]
@@ -66,7 +66,7 @@ pub(crate) struct AdmittedPush {
 /// The totals of the unanswered pushes.
 #[derive(Default)]
 pub(in crate::hub) struct PushLimits {
-    revoked_names: RevokedNames,
+    pub(super) revoked_names: RevokedNames,
     lane_bytes: PerLane<Arc<AtomicUsize>>,
     connection_counts: BTreeMap<ConnectionId, Arc<AtomicUsize>>,
 }
@@ -90,7 +90,7 @@ impl PushLimits {
             caller,
             revocation_count: self
                 .revoked_names
-                .count_revocations(replica, Some(get_token_name(&sender))),
+                .count_revocations(replica, Some(&Pusher::parse_name(&sender))),
             sender,
             lane,
             start_time: replica.now,
@@ -111,6 +111,16 @@ impl PushLimits {
 }
 
 impl AdmittedPush {
+    /// Returns the token of the push's connection, if it has one that is still open.
+    pub(in crate::hub) fn find_token<'a>(&self, replica: &'a Replica) -> Option<&'a Token> {
+        Some(
+            replica
+                .connections
+                .get(&self.caller.connection?)?
+                .get_token()?,
+        )
+    }
+
     pub(in crate::hub) fn check_limits(&self, replica: &Replica) -> Result<(), SyncError> {
         let limit_bytes = replica.tuning.max_pending_bytes;
         let reason = if self.lane_bytes.sum_others() > limit_bytes
@@ -149,6 +159,9 @@ impl AdmittedPush {
     pub(in crate::hub) fn reject(self, replica: &mut Replica, error: SyncError) {
         tracing::debug!(sender = ?self.sender, ?error, "rejecting a push");
         replica.counters.rejected_push_count += 1;
+        if error.code == ErrorCode::PermissionDenied {
+            log_refusal(Some(&Pusher::parse_name(&self.sender)), &error);
+        }
         let request_id = self.caller.request_id;
         match self.caller.connection {
             Some(id) => replica.send(id, &Message::Rejected { request_id, error }),

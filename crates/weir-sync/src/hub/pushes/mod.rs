@@ -8,13 +8,14 @@ mod rate_limiter;
 mod throttle;
 mod unresolvable;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::limits::MAX_DECODED_BATCH_BYTES;
-use weir_format::{Id, Lane, PerLane, Pusher};
-use weir_store::{StoreError, VerifiedRecords};
+use weir_format::{Id, Lane, PerLane, Pusher, Reference};
+use weir_store::gate::Lookup;
+use weir_store::{Store, StoreError, VerifiedRecords};
 
 use self::confirmation::Confirmations;
 pub(crate) use self::limits::AdmittedPush;
@@ -22,7 +23,6 @@ pub(super) use self::limits::{Caller, PushLimits};
 use self::throttle::{PushQueue, Throttle, extract_queued_pushes};
 use super::HubOutput;
 use super::peers::Peers;
-use super::quotas::get_token_name;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::replica::{FetchPurpose, Lag, Replica};
 use crate::replication::{find_absent_bases, has_base};
@@ -36,6 +36,8 @@ const BULK_BASE_REQUEST_DELAY: Duration = Duration::from_millis(1250);
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_millis(350);
 /// The wait for a delta base after which a push is rejected.
 const BASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The wait for a manifest outside the sender's limits, which another hub may hold, after which a push is refused.
+const FOREIGN_MANIFEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most pushes that wait for a base on a lagging hub. Every poll looks up each of their bases, so without a limit
 /// they keep the hub from catching up (journal/design/soak.md).
 const MAX_LAGGING_PUSH_COUNT: usize = 64;
@@ -59,6 +61,18 @@ struct PushAwaitingBase {
     push: WirePush,
     base: Id,
     is_requested: bool,
+    /// If it is set, `base` is a manifest that the sender may push only once this hub holds it, and this is the answer
+    /// unless a stream brings that.
+    refusal: Option<SyncError>,
+}
+
+impl PushAwaitingBase {
+    fn has_arrived(&self, store: &Store) -> bool {
+        match self.refusal {
+            None => has_base(store, self.base),
+            Some(_) => store.is_durable(Reference::manifest(self.base)),
+        }
+    }
 }
 
 /// Returns how many of the first pushes of `queue` form one batch, and the sender to record for it.
@@ -75,7 +89,7 @@ fn plan_batch(
         total_bytes += push.new_records.body().len();
         decoded_bytes += push.new_records.get_decoded_bytes();
         if (has_records && (total_bytes > max_bytes || decoded_bytes > MAX_DECODED_BATCH_BYTES))
-            || get_token_name(&admitted.sender) != get_token_name(first_sender)
+            || Pusher::parse_name(&admitted.sender) != Pusher::parse_name(first_sender)
             || admitted.revocation_count != queue[0].0.revocation_count
             || (!push.is_complete
                 && *incomplete_sender.get_or_insert(&admitted.sender) != &admitted.sender)
@@ -105,7 +119,7 @@ fn append_records(
     let origin = replica.get_origins()[lane];
     let pusher = Pusher {
         unix_time: replica.unix_time,
-        token_name: get_token_name(&sender),
+        token_name: Pusher::parse_name(&sender),
         revocation_count,
     };
     let pushed_by = Some(pusher.to_string().into());
@@ -155,6 +169,7 @@ impl Pushes {
         admitted: AdmittedPush,
         push: WirePush,
         base: Id,
+        refusal: Option<SyncError>,
     ) {
         if replica.get_lag() != Lag::None && self.awaiting_base.len() >= MAX_LAGGING_PUSH_COUNT {
             let message = format!(
@@ -167,7 +182,8 @@ impl Pushes {
             admitted,
             push,
             base,
-            is_requested: false,
+            is_requested: refusal.is_some(),
+            refusal,
         });
     }
 
@@ -176,7 +192,7 @@ impl Pushes {
         let store = replica.store.clone();
         for PushAwaitingBase { admitted, push, .. } in self
             .awaiting_base
-            .extract_if(.., |waiting| has_base(&store, waiting.base))
+            .extract_if(.., |waiting| waiting.has_arrived(&store))
         {
             replica.spawn_job(move |store| {
                 HubOutput::PushVerified {
@@ -265,16 +281,20 @@ impl Pushes {
         self.confirmations.tick(replica, peers);
     }
 
-    /// Rejects the pushes that wait for a rate limit, if their token has one of `token_names`.
-    pub(super) fn reject_revoked(&mut self, replica: &mut Replica, token_names: &BTreeSet<&str>) {
+    /// Rejects the pushes that wait for a rate limit, if a token of their name has been revoked since they arrived.
+    pub(super) fn reject_revoked(&mut self, replica: &mut Replica) {
+        let revoked_names = &mut self.limits.revoked_names;
+        revoked_names.update_names(replica);
+        let is_revoked = |admitted: &AdmittedPush| {
+            admitted.revocation_count
+                < revoked_names.get_count(&Pusher::parse_name(&admitted.sender))
+        };
         for throttle in &mut self.throttles {
-            for admitted in throttle
-                .extract_pushes(|admitted| token_names.contains(get_token_name(&admitted.sender)))
-            {
+            for admitted in throttle.extract_pushes(is_revoked) {
                 // The error is retryable, since the sender may have a newer token of that name.
                 let message = format!(
                     "a token named {:?} was revoked during the push",
-                    get_token_name(&admitted.sender)
+                    Pusher::parse_name(&admitted.sender)
                 );
                 admitted.reject(replica, SyncError::new(ErrorCode::Unavailable, message));
             }
@@ -318,10 +338,12 @@ impl Pushes {
         };
         for mut waiting in std::mem::take(&mut self.awaiting_base) {
             let age = replica.get_age(waiting.admitted.start_time);
-            if age >= BASE_TIMEOUT {
-                waiting
-                    .admitted
-                    .reject(replica, StoreError::MissingBase(waiting.base).into());
+            let is_current = replica.get_lag() == Lag::None;
+            let refusal =
+                (waiting.refusal).take_if(|_| age >= FOREIGN_MANIFEST_TIMEOUT && is_current);
+            if refusal.is_some() || age >= BASE_TIMEOUT {
+                let error = refusal.unwrap_or_else(|| StoreError::MissingBase(waiting.base).into());
+                waiting.admitted.reject(replica, error);
                 continue;
             }
             if !waiting.is_requested
@@ -389,7 +411,7 @@ mod tests {
                     require_visible: true,
                     body: Default::default(),
                 };
-                pushes.wait_for_base(&mut replica, admitted, push, Id([1; 32]));
+                pushes.wait_for_base(&mut replica, admitted, push, Id([1; 32]), None);
             }
             assert_eq!(pushes.count_pending(), expected_count);
             assert_eq!(

@@ -28,6 +28,7 @@ fn make_landing_request(source: Id) -> BranchRequest {
         source,
         branch: "main".to_owned(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Explicit,
     })

@@ -82,6 +82,7 @@ fn first_tip_contains_an_acknowledged_head_that_the_leader_lacks() {
                 source,
                 branch: "release".to_owned(),
                 message: None,
+                limits: Default::default(),
                 requested_by: None,
                 kind: LandingKind::Explicit,
             }),
@@ -118,6 +119,7 @@ fn prepare_close(cluster: &mut Cluster, hub: &str, root: Id) -> (Record, Request
         source,
         branch: "main".to_owned(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Delayed,
     });
@@ -164,6 +166,7 @@ fn make_cancellation(closing_id: Id) -> Request {
         source: closing_id,
         branch: "main".to_owned(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Cancellation,
     }))
@@ -217,6 +220,7 @@ fn cancellation_and_concurrent_delayed_landing_agree_also_after_a_failover() {
                 source,
                 branch: "main".to_owned(),
                 message: None,
+                limits: Default::default(),
                 requested_by: None,
                 kind: LandingKind::Delayed,
             }))
@@ -294,6 +298,7 @@ fn only_an_explicit_landing_protects_its_branch() {
             source,
             branch: "release".to_owned(),
             message: None,
+            limits: Default::default(),
             requested_by: None,
             kind,
         });
@@ -314,6 +319,7 @@ fn is_delayed_landing_prompt(cluster: &mut Cluster, hub: &str, root: Id) -> bool
         source: cluster.push_task(hub, root),
         branch: "main".to_owned(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Delayed,
     });
@@ -370,6 +376,7 @@ fn delayed_landing_into_an_unprotected_branch_is_refused_while_two_hubs_are_down
         source: cluster.push_task(&leader, root),
         branch: "release".to_owned(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Delayed,
     });

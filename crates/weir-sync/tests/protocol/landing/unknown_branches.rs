@@ -13,6 +13,7 @@ fn make_request(source: Id, branch: &str) -> Request {
         source,
         branch: branch.to_owned(),
         message: None,
+        limits: Default::default(),
         requested_by: None,
         kind: LandingKind::Explicit,
     }))

@@ -161,13 +161,7 @@ impl Cluster {
             ("writer", WRITE_TOKEN, Access::Write),
             ("reader", READ_TOKEN, Access::Read),
         ]
-        .map(|(name, secret, access)| Token {
-            name: name.to_owned(),
-            hash: hash_token(secret),
-            access,
-            expiry_time: None,
-            checks: Vec::new(),
-        });
+        .map(|(name, secret, access)| Token::new(name, hash_token(secret), access));
         let options = HubOptions {
             repository: REPOSITORY.to_owned(),
             name: name.to_owned(),

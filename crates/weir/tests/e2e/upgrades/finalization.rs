@@ -68,6 +68,73 @@ fn push_finalization(cluster: &Cluster, release: Release) -> Result<[String; 2],
 }
 
 #[test]
+fn limits_need_finalization_and_bind_older_leaves_and_no_older_hub_accepts_them() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = previous.start_cluster();
+    let config_path = cluster.get_directory().join("confined.toml");
+    let create_token = |option: &str| {
+        let output = config_path.to_str().unwrap();
+        cluster.run_admin_command(&["token", "create", "agent", option, "--output", output])
+    };
+    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let (mut token, mut secret) =
+        weir_node::provision::generate_token("early", weir_sync::Access::Write, None);
+    token.limits.branches.push("early/*".into());
+    token.bind_secret(&mut secret, false).unwrap();
+    let record =
+        AdminKey::from_seed(&admin.admin_private_key).sign_change(&AdminChange::AddToken(token));
+    let records = [record.unwrap()];
+    let early_config = weir_node::ClientConfig {
+        token: secret,
+        ..admin.client.clone()
+    };
+    for upgraded_names in [&[][..], &HUB_NAMES[..2]] {
+        upgrade_hubs(&cluster, upgraded_names);
+        for option in ["--branch=agent/*", "--path=docs", "--issuer"] {
+            let error = create_token(option).expect_error(1, "incompatible");
+            assert!(get_string(&error, "message").contains("weir cluster finalize"));
+        }
+        // Neither release stores the record, as if the command had not checked.
+        for name in ["hub-1", "hub-3"] {
+            for (config, records) in [(&admin.client, &records[..]), (&early_config, &[])] {
+                let result = block_on(crate::support::hubs::push_records(
+                    config, name, records, false,
+                ));
+                assert!(
+                    matches!(&result, Err(NodeError::Refused(error)) if !error.code.is_retryable()),
+                    "{result:?}"
+                );
+            }
+        }
+    }
+    upgrade_hubs(&cluster, &HUB_NAMES[2..]);
+    cluster.run_cluster_command(&["finalize"]).expect_success();
+    create_token("--branch=agent/*").expect_json();
+
+    let old_leaf = crate::support::Agent::new(cluster.get_root().join("old"), "old");
+    let mut command = previous.convert_command(&build_command(["clone"]));
+    command
+        .args([&config_path, &old_leaf.directory])
+        .run()
+        .expect_success();
+    old_leaf.write_file("file", "own");
+    previous.run_json(
+        &old_leaf,
+        &["commit", "-m", "Own", "--branch", "agent/task", "--push"],
+    );
+    old_leaf.write_file("file", "foreign");
+    let command = old_leaf.build_command(&[
+        "--json", "commit", "-m", "Foreign", "--branch", "other", "--push",
+    ]);
+    previous
+        .convert_command(&command)
+        .run()
+        .expect_error(1, "forbidden");
+}
+
+#[test]
 fn finalize_needs_every_hub_on_this_release_and_older_leaves_keep_working() {
     let Some(previous) = PreviousRelease::find() else {
         return;
