@@ -1,18 +1,21 @@
 #!/bin/bash
 # Runs one task in a new bubblewrap sandbox, which gets a tree with its own token and no privilege, token or network.
+# The token commits only on BRANCH, and expires after a day. ISSUER_FILE is from `weir token create --issuer`.
 # Run it as root, on a host whose leaf has a daemon. The tree stays if removing it would lose work.
-# Usage: examples/run_sandboxed_task.sh LEAF TOKEN_FILE BRANCH COMMAND [ARGUMENT...]
+# Usage: examples/run_sandboxed_task.sh LEAF ISSUER_FILE BRANCH COMMAND [ARGUMENT...]
 set -euo pipefail
 
-leaf=$1 token_file=$(realpath "$2") branch=$3
+leaf=$1 issuer_file=$2 branch=$3
 shift 3
 weir=${WEIR_BINARY:-$(command -v weir)}
 owner=${SANDBOX_UID:-65534}
 
+token=$("$weir" token issue "$issuer_file" "${branch//\//-}" --branch "$branch")
+
 parent=$(mktemp -d)
 chmod 711 "$parent"
 tree=$parent/tree
-"$weir" -C "$leaf" worktree add "$tree" --mount --token-file "$token_file" --owner "$owner"
+printf %s "$token" | "$weir" -C "$leaf" worktree add "$tree" --mount --token-file - --owner "$owner"
 
 # The descriptor lets the owner bind a program that is in a directory which it may not search.
 run_in_sandbox() {

@@ -349,7 +349,25 @@ fn a_bad_token_file_or_directory_leaves_nothing_behind() {
 #[test]
 fn the_example_runs_a_task_in_a_sandbox_and_lands_it() {
     let Some(host) = Host::start() else { return };
-    let token_path = host.create_token("agent", &[]);
+    let issuer_path = host
+        .cluster
+        .get_directory()
+        .join("platform.toml")
+        .display()
+        .to_string();
+    for arguments in [
+        &[
+            "token",
+            "create",
+            "platform",
+            "--issuer",
+            "--output",
+            &issuer_path,
+        ][..],
+        &["branch", "protect", "main"],
+    ] {
+        host.cluster.run_admin_command(arguments).expect_success();
+    }
     let run_task = |script: &str| {
         let path = concat!(
             env!("CARGO_MANIFEST_DIR"),
@@ -359,7 +377,7 @@ fn the_example_runs_a_task_in_a_sandbox_and_lands_it() {
         command.env("WEIR_BINARY", env!("CARGO_BIN_EXE_weir"));
         command
             .arg(&host.leaf.directory)
-            .args([&token_path, "task", "sh", "-ec", script]);
+            .args([&issuer_path, "task", "sh", "-ec", script]);
         command.run()
     };
     let output =
@@ -372,7 +390,12 @@ fn the_example_runs_a_task_in_a_sandbox_and_lands_it() {
     );
     assert_eq!(host.count_stored_tokens(), 0);
 
-    let outcome = run_task("echo 1 > uncommitted");
+    let outcome = run_task("echo 1 > uncommitted; weir commit -m Other --branch other");
+    assert!(
+        outcome.stderr.contains("may not commit on other"),
+        "{}",
+        outcome.stderr
+    );
     assert_eq!(outcome.exit_status, Some(1), "{}", outcome.get_text());
     assert_eq!(host.count_stored_tokens(), 1);
 }
