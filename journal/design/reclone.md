@@ -27,6 +27,35 @@ ten manifests again. The likely reason is that a manifest needs its baseline wit
 about 60 links. With the six versions on another branch, the test frees over 12 MB. So what a reclone cannot free is the
 content replaced along the tip's baseline chain.
 
+## `reclone_after`
+
+A shared leaf lives for weeks, so its daemon must replace the store by itself, and no agent may notice. The command could not simply be put on a timer. It downloaded everything, needed the leaf's token to push,
+ended each waiting command with an error after holding all others back for a second, and closed every tree.
+
+| Where the new store's data comes from | Result |
+|---|---|
+| Compact the log inside the running node | The shortest pause. But ordinals, sequence numbers and log positions are cached all over the state machine. Not built |
+| Copy manifests and scope records | Needs no hub, and a second implementation of heads, tips and exemptions. Not built |
+| **Copy the files, then pull** | Chosen. The hubs send the manifests, and the tested closure finds the files present. A hub thereby also proves that it has each manifest that leaves an outbox. While no hub answers, a leaf hardly grows |
+
+Deltas stay deltas if their base is copied, so the copy goes from the oldest manifest to the newest. The leaf's own outbox is copied like those of the sandboxes.
+
+The pause is the wait for running commands, a last catch-up, and the exchange.
+
+| Change | What it takes out of the pause |
+|---|---|
+| A wait that is older than 100 ms returns, and the daemon runs its command again. Waits poll every 2 ms from 100 ms before | Up to 1.1 s, and an error for each such command |
+| An attempt is given up after 50 ms, and that limit doubles every 16 attempts, up to 1.6 s | A long checkout, or a slow hub. The doubling bounds the disk of a leaf that is never idle |
+| The next attempt waits until the commands that outlasted this one have ended | Without that, one client that does not read its output would pause all others, for longer and longer |
+| The last catch-up skips each sandbox that has finished no command since the previous one, and each widening that it has repeated | A thread for each tree, and a round trip for each widening |
+| The new leaf takes over the open trees, their `.git` handles, their mounts and the shared objects | Syncing and closing every tree. Afterwards, opening each again and decoding its files again |
+
+These were not measured one by one. A repeated command is the retry that every operation already supports. One that has read input or written output is not repeated, and the exchange waits for it.
+Some commands answer from local data when no hub is reachable, so the error of a wait that yields is marked as something else.
+
+The trigger counts from the size of the log after the last replacement. My first version measured that at the next heartbeat, and a test that wrote 6 MB in that second never saw a second replacement.
+A test that kills the daemon at random moments found that the old store could stay until the next reclone. A starting daemon now deletes it.
+
 ## Resuming a clone
 
 A clone that was killed could be resumed, but one that timed out deleted its download, so with a short `--timeout` no number of

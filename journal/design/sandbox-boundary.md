@@ -39,12 +39,39 @@ and its `info` is not moved into the guard repository.
 | A bind mount is made private before it is attached | Otherwise the sandbox's `.weir` propagates into the daemon's view, and a sandbox's copy follows the wrong peer group |
 | Deletion first moves each directory to the top | `remove_dir_all` recurses, and a sandbox chooses the depth |
 
+## Reading a sandbox's `.git`
+
+Landlock limits which files the daemon reads, and not what they do to it. We had reasoned that a `.git` could stop the daemon, and so its 12 other agents. Ten tests then ran against the old code, with 4 GiB for the daemon:
+
+| In `.git` | The old daemon |
+|---|---|
+| A sparse `packed-refs` of 3 GB | Ended |
+| A sparse index whose tree names each subtree ten times, 12 levels deep | Ended |
+| A version 4 index of 2 MB, whose paths each extend the previous one | Ended |
+| A version 4 index with 200,000 nested cached trees, which gitoxide parses recursively | Ended |
+| A FIFO as a ref, or as a shared index; a tree that contains itself; a configuration that includes itself 20 times | Did not answer in 60 s |
+| A FIFO as a loose object; an object that claims 3 GB | Gave an error. We had expected worse |
+
+The SIGBUS of a truncated pack needs a race, and was not reproduced.
+
+| Option | Verdict |
+|---|---|
+| A limit for each file | Not enough: half of those inputs are small, and a thousand hard links multiply any file |
+| A handler for SIGBUS that maps zeros | Covers only truncation, and gitoxide would parse memory that changes |
+| A child process with limits for the rare paths | The rare paths are not the only ones: every update reads the record, the refs and the index. With those in a child, the handoff would pay for it |
+| A limit in the allocator | An allocator cannot unwind, so it could only end the process or park the thread with its locks |
+| **One reader, which maps nothing, and a budget for each tree** | Chosen |
+
+`input.rs` opens without blocking, accepts only regular files, and charges each allocation that a file determines to the tree's budget of 1 GiB. Text and objects are charged four times, for their parsed form.
+A command's charges are refunded when it ends, and not when it frees memory, so they also bound the time of a walk. All of a tree's commands and its maintenance share the budget, so 32 connections gain nothing.
+An idle tree has one counter. Trees without their own token have no budget, since their users can stop the daemon anyway. `clippy.toml` forbids the other ways to read in that crate.
+
+gitoxide opens and maps by path, so three of its readers were replaced: the object database, the loose refs, and the index of version 4 or in two files. That is about 450 lines.
+Its parsers of objects, entries, `packed-refs` and the configuration stay. Where a parser's output can exceed its input, its caller charges the output.
+
 ## What remains
 
-A sandbox can still make gitoxide block on a FIFO, or map a file and truncate it. That costs its own commands or a restart of the daemon, and no data. A process for each tree's `.git` would end it.
-
-## Reads that never end
-
-A FIFO in `.git` blocks the thread that opens it, and no mount option forbids one. `O_NONBLOCK` at weir's own calls would not cover gix's, so the rule is instead that nothing of the leaf waits
-for such a thread: removal and `daemon stop` do not, and closing a tree reads nothing of its `.git`. A `reclone`, and the reopening of a failed store, still do.
-Only a process for each tree's `.git` would end that, and also the crash that a truncated pack causes in gix's mapping.
+- The rule holds only where a new parser follows it. A process for each tree would not need that.
+- Streaming is not charged, since a real pack can be large. A huge sparse pack costs time, and delays a reclone.
+- The files of the tree itself are not counted: ten million of them take the daemon's memory.
+- A client that does not read its output keeps its command running, which delays `reclone_after` until it exits.

@@ -31,6 +31,10 @@ pub trait Caller: Send + Sync {
     fn report_progress(&self, update: Option<&ProgressUpdate>);
     /// Says that the manifest `id` is durable, so that the caller can name it if the daemon dies.
     fn announce_commit(&self, _id: Id) {}
+    /// Asks for the operation to be run again after it has returned a retryable error. Returns whether it will be.
+    fn request_repetition(&self) -> bool {
+        false
+    }
     /// Returns whether the caller has exited, so that nobody waits for the operation's effects.
     fn is_disconnected(&self) -> bool {
         false
@@ -101,6 +105,15 @@ impl Context {
         context
     }
 
+    /// Returns the context of an operation of the same caller that starts now.
+    pub fn restart(&self, explicit_timeout: Option<Duration>) -> Self {
+        Self::new(
+            self.environment.clone(),
+            explicit_timeout,
+            self.caller.clone(),
+        )
+    }
+
     /// Returns the bound for a wait that starts now. An explicit `--timeout` bounds the sum of the command's
     /// waits; the default applies to each wait, so long local work does not consume it.
     pub fn get_timeout(&self) -> Duration {
@@ -162,6 +175,10 @@ impl Caller for HostCaller {
 
     fn report_progress(&self, update: Option<&ProgressUpdate>) {
         self.0.report_progress(update);
+    }
+
+    fn request_repetition(&self) -> bool {
+        self.0.request_repetition()
     }
 
     fn is_disconnected(&self) -> bool {

@@ -35,7 +35,7 @@ pub use diff::{Diff, DiffFormat, DiffResult, DiffSource, FileChangeRecord, NewMo
 pub use error::{ApiError, ApiResult, ErrorCode, ErrorDocument, PathContext, is_absent};
 pub use hub_client::HubClient;
 pub use json_content::Encoding;
-pub use leaf::{ConfinedThread, Leaf, SandboxedTree, Session};
+pub use leaf::{ConfinedThread, EXCHANGE_NOTICE_PERIOD, Leaf, SandboxedTree, Session};
 pub use local::{
     BlameResult, LandingStatus, LineRecord, LocalQueries, MergeBaseResult, Task, TimelinePosition,
     parse_time,

@@ -47,6 +47,7 @@ pub fn generate_cluster(hubs: Vec<HubAddress>) -> Result<(AdminConfig, ClientCon
         ca_certificate: authority.certificate,
         preferred_hub: None,
         relay: None,
+        reclone_after: None,
         scope: ScopeConfig::default(),
         hubs,
     };

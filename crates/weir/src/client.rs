@@ -10,7 +10,7 @@ use weir_console::spool::SpoolGuard;
 use weir_history::History;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::operations::git::{LeafStore, use_session_store};
-use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
+use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneCause, RecloneResult, StagedStore};
 use weir_lib::operations::{
     Access, Operation, OperationRecord, find_missing_tree_manifest, run_operation,
 };
@@ -122,8 +122,10 @@ impl<'a> LeafClient<'a> {
             Dispatch::Locked(lock) => lock,
         };
         let leaf = Leaf::open(&lock, Connectivity::Client, &self.context)?;
-        let staged = StagedStore::download(&leaf, &self.context).inspect_err(|_| leaf.close())?;
-        staged.install(&leaf, &self.context)?.delete()
+        let staged = StagedStore::download(&leaf, RecloneCause::Command, &self.context);
+        let retired = staged.and_then(|staged| staged.install(&leaf));
+        leaf.close();
+        retired?.delete()
     }
 
     /// Releases the leaf and delivers the rest of the output. The same command line is a new command

@@ -6,11 +6,9 @@
 
 **Cause.** They waited for its lock without a limit.
 
-**Fix.** That wait has the connection's timeout.
+**Fix.** That wait has the connection's timeout. And there are several locks, each with its own pair of FIFOs: the daemon adds one whenever all are held, up to 256.
+The first keeps its names, so clients and daemons of 0.5.0 work with the new ones. Replacing a stalled lock was rejected on paper: its holder could resume and open the next client's pair.
 
-**Open.** They still fail until it resumes. A client cannot create files, so the lock is its only claim on a pair of FIFOs. Several locks would help, and were not tried.
+**Cost.** The daemon probes each lock once a second.
 
-**Cost.** The lock is polled.
-
-**Test.** Two in `crates/weir/src/daemon/pipes.rs`, of which one is expected to fail.
-With the fix reverted, `connection_beside_a_paused_client_times_out` fails after 60 s.
+**Test.** `connection_beside_a_paused_client_succeeds` in `crates/weir/src/daemon/pipes.rs`.

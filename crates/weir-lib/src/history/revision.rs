@@ -141,6 +141,12 @@ struct Resolver<'a> {
 
 impl Resolver<'_> {
     fn resolve(&self, text: &str) -> ApiResult<Revision> {
+        let revision = self.resolve_text(text)?;
+        self.session.leaf.recent_manifests.record_use(revision.id);
+        Ok(revision)
+    }
+
+    fn resolve_text(&self, text: &str) -> ApiResult<Revision> {
         let (name, generation_count) = split_ancestor_suffix(text);
         let revision = match self.resolve_name(name) {
             Ok(revision) => revision,

@@ -103,6 +103,10 @@ impl GitDirectories {
         }
     }
 
+    pub(super) fn adopt_entries(&self, previous: &Self) {
+        *self.entries.lock() = std::mem::take(&mut *previous.entries.lock());
+    }
+
     pub(super) fn find_entry(&self, tree_root: &Path) -> Option<Arc<GitEntry>> {
         self.entries.lock().get(tree_root).cloned()
     }

@@ -2,6 +2,7 @@
 //! process of their own.
 
 pub(crate) mod commit_marker;
+mod exchange;
 mod git_directories;
 mod git_head;
 mod git_packs;
@@ -9,6 +10,7 @@ mod git_prefetch;
 mod git_sync;
 mod git_update;
 mod link_location;
+mod recent_manifests;
 mod sandboxes;
 mod session;
 mod sink;
@@ -23,13 +25,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use weir_format::Id;
 use weir_history::History;
-use weir_node::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LeafHandle};
+use weir_node::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LeafHandle, StopReason};
 use weir_os::files::allow_absence;
 use weir_protocol::{BranchRecord, BranchRule, find_depth};
 use weir_sync::{Identity, Request};
 
+pub use self::exchange::EXCHANGE_NOTICE_PERIOD;
+use self::exchange::ExchangeStage;
+pub(crate) use self::exchange::is_caused_by_exchange;
 use self::git_directories::GitDirectories;
 use self::git_packs::GitPacks;
 pub(crate) use self::git_sync::{
@@ -37,6 +43,7 @@ pub(crate) use self::git_sync::{
     require_no_private_commits, stage_git_directory,
 };
 pub(crate) use self::git_update::{FETCH_TIMEOUT, convert_git_error, find_merge_bases};
+use self::recent_manifests::RecentManifests;
 use self::sandboxes::SandboxedTrees;
 pub use self::sandboxes::{ConfinedThread, SandboxedTree};
 pub use self::session::Session;
@@ -75,21 +82,29 @@ pub struct Leaf {
     pub(crate) write_access: ApiResult<()>,
     stored_token: StoredToken,
     is_stopping: Arc<AtomicBool>,
+    exchange_stage: Arc<Mutex<ExchangeStage>>,
+    pub(crate) recent_manifests: Arc<RecentManifests>,
 }
 
 impl Leaf {
     /// Recovers the leaf that `lock` guards. Keep the lock until after [`Leaf::close`].
     pub fn open(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
         lock.check_is_writable()?;
-        Self::recover(lock, connectivity, context)
+        Self::recover(lock, connectivity, None, context)
     }
 
     /// As [`Leaf::open`], offline. If this process may not write the leaf, it runs only queries.
     pub fn open_offline(lock: &LeafLock, context: &Context) -> ApiResult<Self> {
-        Self::recover(lock, Connectivity::Offline, context)
+        Self::recover(lock, Connectivity::Offline, None, context)
     }
 
-    fn recover(lock: &LeafLock, connectivity: Connectivity, context: &Context) -> ApiResult<Self> {
+    /// `previous` is the same leaf, with its node stopped and its trees open.
+    fn recover(
+        lock: &LeafLock,
+        connectivity: Connectivity,
+        previous: Option<&Self>,
+        context: &Context,
+    ) -> ApiResult<Self> {
         let directory = lock.get_leaf_directory().to_owned();
         let config_path = directory.join(LEAF_CONFIG_FILE);
         let Some(config_metadata) =
@@ -132,7 +147,10 @@ impl Leaf {
             background: connectivity == Connectivity::Daemon,
             is_read_only: write_access.is_err(),
         };
-        let trees = TreeCache::new(options, &directory, history.clone())?;
+        let trees = TreeCache::new(options, &directory, history.clone());
+        if previous.is_none() {
+            trees.resume_services()?;
+        }
         let queries = LocalQueries::new(node.store().clone(), history, node.shared().clone());
         let leaf = Leaf {
             git_packs: Arc::new(GitPacks::open(&directory, &queries, connectivity)),
@@ -147,8 +165,15 @@ impl Leaf {
             stored_token,
             sandboxes: SandboxedTrees::default(),
             is_stopping: Arc::default(),
+            exchange_stage: Arc::default(),
+            recent_manifests: previous
+                .map(|leaf| leaf.recent_manifests.clone())
+                .unwrap_or_default(),
         };
         leaf.sandboxes.load(&leaf)?;
+        if let Some(previous) = previous {
+            leaf.adopt_trees(previous);
+        }
         // An earlier release, or a process that was killed, has made no links.
         store_links::protect_unpushed_commits(&leaf);
         Ok(leaf)
@@ -169,6 +194,8 @@ impl Leaf {
             write_access: self.write_access.clone(),
             stored_token: StoredToken::create_absent(),
             is_stopping: self.is_stopping.clone(),
+            exchange_stage: self.exchange_stage.clone(),
+            recent_manifests: self.recent_manifests.clone(),
         }
     }
 
@@ -226,11 +253,6 @@ impl Leaf {
         self.is_stopping.store(true, Ordering::Relaxed);
     }
 
-    /// Undoes [`Leaf::interrupt_waits`].
-    pub fn resume_waits(&self) {
-        self.is_stopping.store(false, Ordering::Relaxed);
-    }
-
     pub(crate) fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
     }
@@ -248,8 +270,24 @@ impl Leaf {
     /// Syncs the working trees and the latest acknowledgements, and stops the node. Nothing confirmed depends
     /// on this: it spares the next process a recovery and a repeated push.
     pub fn close(&self) {
+        self.close_all_trees();
+        self.close_store();
+    }
+
+    fn close_all_trees(&self) {
         self.sandboxes.close_all();
         self.close_trees();
+    }
+
+    /// As [`Self::close`], and leaves the trees open.
+    pub(crate) fn close_store(&self) {
+        if self
+            .node
+            .get_stop_reason()
+            .is_some_and(|reason| reason == StopReason::Requested)
+        {
+            return;
+        }
         self.git_packs.close();
         if let Err(error) = self.wait_until_durable(self.node.begin_request(Request::Flush)) {
             tracing::warn!(%error, "cannot flush the store before closing it");

@@ -14,6 +14,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,7 @@ pub struct SandboxedTree {
     shared_pack_directory: PathBuf,
     leaf: Leaf,
     read_budget: ReadBudget,
+    finished_command_count: AtomicU64,
     /// It is locked while the mounts change.
     mount_state: Mutex<MountState>,
 }
@@ -88,6 +90,7 @@ impl SandboxedTree {
             leaf: host.create_view(node, &root),
             shared_pack_directory: host.directory.join(SHARED_PACK_DIRECTORY),
             read_budget: ReadBudget::default(),
+            finished_command_count: AtomicU64::new(0),
             root,
             home,
             mount_state: Mutex::new(MountState::Unknown),
@@ -107,10 +110,19 @@ impl SandboxedTree {
         })
     }
 
-    /// Returns the leaf as this tree uses it. Keep the scope until the command ends: it bounds the reads of `.git`.
-    pub fn enter_leaf(&self, thread: &ConfinedThread) -> (&Leaf, ReadScope) {
+    /// Starts a command of the sandbox.
+    pub fn begin_command(&self, thread: &ConfinedThread) -> SandboxCommand<'_> {
         assert_eq!(thread.name, self.name);
-        (&self.leaf, self.read_budget.enter_scope())
+        SandboxCommand {
+            leaf: &self.leaf,
+            finished_count: &self.finished_command_count,
+            _read_scope: self.read_budget.enter_scope(),
+        }
+    }
+
+    /// What the tree needs of the store changes only in a command.
+    pub(crate) fn count_finished_commands(&self) -> u64 {
+        self.finished_command_count.load(Ordering::SeqCst)
     }
 
     /// Calls `work` on a confined thread.
@@ -120,8 +132,9 @@ impl SandboxedTree {
     ) -> ApiResult<T> {
         std::thread::scope(|scope| {
             let thread = std::thread::Builder::new().spawn_scoped(scope, || {
-                let (leaf, _scope) = self.enter_leaf(&self.confine_thread()?);
-                work(leaf)
+                self.confine_thread()?;
+                let _scope = self.read_budget.enter_scope();
+                work(&self.leaf)
             })?;
             (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
@@ -247,6 +260,20 @@ impl SandboxedTree {
     }
 }
 
+/// A running command of a sandbox. It bounds what its thread reads of `.git`.
+pub struct SandboxCommand<'a> {
+    /// The leaf as the tree uses it.
+    pub leaf: &'a Leaf,
+    finished_count: &'a AtomicU64,
+    _read_scope: ReadScope,
+}
+
+impl Drop for SandboxCommand<'_> {
+    fn drop(&mut self) {
+        self.finished_count.fetch_add(1, Ordering::SeqCst);
+    }
+}
+
 /// Shows that the current thread is confined to one tree.
 pub struct ConfinedThread {
     name: String,
@@ -296,6 +323,16 @@ impl SandboxedTrees {
         }
         self.retired_identities.lock().extend(nodes.into_values());
         Ok(())
+    }
+
+    /// Takes over the open trees and the mounts of `previous`, which has the same records.
+    pub(super) fn adopt_trees(&self, previous: &Self) {
+        for tree in self.list() {
+            if let Some(old_tree) = previous.get(&tree.name) {
+                tree.leaf.adopt_trees(&old_tree.leaf);
+                *tree.mount_state.lock() = *old_tree.mount_state.lock();
+            }
+        }
     }
 
     /// Returns the tree `name`, unless it has been removed.

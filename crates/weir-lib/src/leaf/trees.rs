@@ -53,25 +53,41 @@ impl OpenTree {
 }
 
 impl TreeCache {
-    pub(super) fn new(
-        options: Options,
-        leaf_directory: &Path,
-        history: History,
-    ) -> ApiResult<Self> {
-        let cache = TreeCache {
+    pub(super) fn new(options: Options, leaf_directory: &Path, history: History) -> Self {
+        TreeCache {
             options,
             entries: Mutex::default(),
             leaf_directory: Some(leaf_directory.to_owned()),
             history,
             content_service: Mutex::default(),
-        };
-        if !options.is_read_only && ContentService::is_expected(leaf_directory)? {
-            cache.start_content_service()?;
         }
-        if options.background && !options.is_read_only {
-            resume_deletions(leaf_directory);
+    }
+
+    /// Serves the mounts and finishes the deletions that an earlier process has left.
+    pub(super) fn resume_services(&self) -> ApiResult<()> {
+        if let Some(leaf_directory) =
+            (self.leaf_directory.as_deref()).filter(|_| !self.options.is_read_only)
+        {
+            if ContentService::is_expected(leaf_directory)? {
+                self.start_content_service()?;
+            }
+            if self.options.background {
+                resume_deletions(leaf_directory);
+            }
         }
-        Ok(cache)
+        Ok(())
+    }
+
+    pub(super) fn adopt_entries(&self, previous: &Self) {
+        *self.entries.lock() = std::mem::take(&mut *previous.entries.lock());
+    }
+
+    pub(super) fn take_content_service(&self) -> Option<ContentService> {
+        self.content_service.lock().take()
+    }
+
+    pub(super) fn set_content_service(&self, service: Option<ContentService>) {
+        *self.content_service.lock() = service;
     }
 
     /// Returns an empty cache for one sandboxed tree.

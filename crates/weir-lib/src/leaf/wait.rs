@@ -14,7 +14,7 @@ use crate::text::escape_text;
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// How often a wait checks for progress and for a caller that has gone. A result ends it at once.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than the interval at which a node retries a write to a full disk.
 const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -229,6 +229,7 @@ impl Leaf {
         context: &Context,
         mut handle_absence: impl FnMut() -> ApiResult<()>,
     ) -> ApiResult<()> {
+        self.recent_manifests.record_use(id);
         if self.node.store().is_visible(id)? {
             return Ok(());
         }
@@ -340,7 +341,10 @@ impl Leaf {
         let start_time = Instant::now();
         let mut deadline = ProgressDeadline::start(timeout, context);
         loop {
-            let detail = match request.wait(POLL_INTERVAL.min(deadline.get_remaining_time())) {
+            let detail = match request.wait(
+                self.limit_poll_interval(POLL_INTERVAL)
+                    .min(deadline.get_remaining_time()),
+            ) {
                 Err(NodeError::Timeout { detail, .. }) => detail,
                 // A caller that was killed during the wait must not have its working tree changed afterwards.
                 result => {
@@ -348,14 +352,9 @@ impl Leaf {
                     return result.map_err(|error| self.describe_refusal(error.into(), context));
                 }
             };
-            self.check_caller(context)?;
             self.check_disk_space()?;
-            if self.is_stopping() {
-                return Err(
-                    ApiError::new(ErrorCode::Unavailable, "the daemon is stopping")
-                        .with_hint("run the command again"),
-                );
-            }
+            self.check_interruption(context)?;
+            self.yield_to_exchange(start_time, context)?;
             if poll_progress()? {
                 deadline.record_progress();
             }
@@ -399,6 +398,16 @@ impl Leaf {
         } else {
             error
         }
+    }
+
+    /// Fails if the caller has exited, or the daemon is stopping.
+    pub(crate) fn check_interruption(&self, context: &Context) -> ApiResult<()> {
+        self.check_caller(context)?;
+        if self.is_stopping() {
+            let error = ApiError::new(ErrorCode::Unavailable, "the daemon is stopping");
+            return Err(error.with_hint("run the command again"));
+        }
+        Ok(())
     }
 
     /// Fails if the caller has exited.

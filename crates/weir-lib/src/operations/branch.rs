@@ -127,7 +127,7 @@ fn is_connection_error(error: &ApiError) -> bool {
     matches!(
         error.code,
         ErrorCode::Unavailable | ErrorCode::Unauthenticated | ErrorCode::Incompatible
-    )
+    ) && !crate::leaf::is_caused_by_exchange(error)
 }
 
 /// Returns what a new working tree of `branch` checks out. Only `main` may have no commit yet.

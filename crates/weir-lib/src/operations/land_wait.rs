@@ -6,7 +6,7 @@ use weir_protocol::{Companion, LandingKind, LandingOutcome, LandingRequest};
 
 use super::land::{Landing, land_or_merge};
 use crate::text::escape_text;
-use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
+use crate::{ApiResult, Context, ErrorCode, Session};
 
 /// The interval at which a wait checks its caller and the leaf's records. It is also the least delay.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -72,14 +72,9 @@ pub(super) fn land_when_allowed(
         };
         let request_time = (Instant::now() + delay).min(last_request_time);
         loop {
-            std::thread::sleep(POLL_INTERVAL);
-            session.leaf.check_caller(context)?;
-            if session.leaf.is_stopping() {
-                return Err(
-                    ApiError::new(ErrorCode::Unavailable, "the daemon is stopping")
-                        .with_hint("run the command again"),
-                );
-            }
+            std::thread::sleep(session.leaf.limit_poll_interval(POLL_INTERVAL));
+            session.leaf.check_interruption(context)?;
+            session.leaf.yield_to_exchange(start_time, context)?;
             if Instant::now() >= request_time || read_controls()? != controls {
                 break;
             }

@@ -81,6 +81,7 @@ impl CommitOutcome {
         let local_duration = start_time.elapsed();
         let flush_duration = session.sink.get_flush_duration();
         context.get_caller().announce_commit(id);
+        session.leaf.recent_manifests.record_use(id);
         let manifest = session.leaf.queries.history().read_manifest(id)?;
         let target = if is_merge_input && !push {
             None

@@ -60,7 +60,9 @@ impl Operation for WidenScopeRequest {
                     revisions: Vec::from_iter(revision),
                 },
             };
-            session.leaf.widen_scope(scope, context)?;
+            let result = session.leaf.widen_scope(scope, context);
+            // The rule stays after a timeout.
+            result.and(super::reclone::save_scope_copy(session.leaf))?;
         }
         summarize_download(session, context)
     }

@@ -10,6 +10,7 @@ mod tests;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use bytesize::ByteSize;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
@@ -47,6 +48,10 @@ pub struct ClientConfig {
     /// The directory of a leaf on this machine whose feed to follow instead of a hub's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay: Option<PathBuf>,
+    /// The growth of a scoped leaf's store after which its daemon replaces it. That bounds the disk. It is off by default,
+    /// since it drops manifests (P3); set it on a leaf that lives for days (journal/design/reclone.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reclone_after: Option<ByteSize>,
     /// The default scope of a clone.
     #[serde(default, skip_serializing_if = "ScopeConfig::is_full")]
     pub scope: ScopeConfig,

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use lru::LruCache;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::Serialize;
 use weir_format::{Id, Kind, Reference};
 use weir_history::{History, HistoryError};
@@ -36,13 +36,14 @@ const MAX_CACHED_LENGTH_COUNT: usize = 1 << 17;
 
 /// Runs in the process that owns the leaf, until it is dropped.
 pub struct ContentService {
+    contents: Arc<Contents>,
     _listener: Listener,
     /// Dropping it ends the thread that evicts objects.
     _stop_sender: Sender<()>,
 }
 
 struct Contents {
-    history: History,
+    history: RwLock<History>,
     base: LeafBase,
     /// The paths of `base` lead through it, since the first tree may be mounted or unmounted meanwhile.
     _leaf_directory: File,
@@ -66,7 +67,7 @@ impl ContentService {
             .inspect_err(|error| tracing::info!(%error, "mounted trees share no content"));
         let leaf_directory_file = File::open(leaf_directory).at_path("open", leaf_directory)?;
         let contents = Arc::new(Contents {
-            history,
+            history: RwLock::new(history),
             base: LeafBase::new(&get_descriptor_path(&leaf_directory_file)),
             _leaf_directory: leaf_directory_file,
             objects: objects.ok(),
@@ -90,11 +91,18 @@ impl ContentService {
         thread
             .spawn(evict_objects)
             .at_path("start a thread for", &path)?;
-        let listener = Listener::start(&path, move |channel| contents.answer_request(channel));
+        let served = contents.clone();
+        let listener = Listener::start(&path, move |channel| served.answer_request(channel));
         Ok(Self {
+            contents,
             _listener: listener.at_path("listen on", &path)?,
             _stop_sender: stop_sender,
         })
+    }
+
+    /// Returns the source of the blobs, for its replacement. Reads of it wait meanwhile, and the objects stay.
+    pub fn lock_history(&self) -> RwLockWriteGuard<'_, History> {
+        self.contents.history.write()
     }
 }
 
@@ -109,7 +117,7 @@ impl Contents {
             ContentRequest::SmallBlobs(ids) => {
                 let blobs = ids.into_iter().map(|id| {
                     let length = self.read_length(id)?;
-                    let read_blob = || self.history.read_blob(id).ok();
+                    let read_blob = || self.history.read_recursive().read_blob(id).ok();
                     Ok((
                         length,
                         (length <= MAX_SMALL_BLOB_BYTES).then(read_blob).flatten(),
@@ -127,7 +135,9 @@ impl Contents {
             ContentRequest::Base(id) => {
                 let result = self
                     .base
-                    .prepare_offer(&self.history, id, |id| self.read_length(id));
+                    .prepare_offer(&self.history.read_recursive(), id, |id| {
+                        self.read_length(id)
+                    });
                 let (files, offer) = result
                     .inspect_err(|error| tracing::info!(%error, %id, "cannot prepare a base"))
                     .map_err(io::Error::other)?;
@@ -153,7 +163,11 @@ impl Contents {
 
     /// Also makes an object of a blob.
     fn read_artifact(&self, reference: Reference) -> Result<bytes::Bytes, HistoryError> {
-        let artifact = self.history.repository().read_artifact(reference)?;
+        let artifact = self
+            .history
+            .read_recursive()
+            .repository()
+            .read_artifact(reference)?;
         let (id, content) = (reference.id, artifact.content());
         if reference.kind == Kind::Blob {
             // An earlier length may have come from a damaged record.
@@ -174,7 +188,11 @@ impl Contents {
         if let Some(&length) = self.lengths.lock().get(&id) {
             return Ok(length);
         }
-        let length = self.history.repository().read_blob_length(id)? as u64;
+        let length = self
+            .history
+            .read_recursive()
+            .repository()
+            .read_blob_length(id)? as u64;
         self.record_length(id, length);
         Ok(length)
     }

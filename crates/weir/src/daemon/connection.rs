@@ -4,6 +4,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -29,6 +30,10 @@ pub(crate) struct Connection {
     state: Mutex<ConnectionState>,
     /// Whether the client had the daemon's mount namespace and root directory at its first request.
     pub has_own_view: OnceLock<bool>,
+    /// Whether the running request has read input or written output, and so cannot be run again.
+    pub has_streamed: AtomicBool,
+    /// Whether the running request has yielded to an exchange of the store.
+    pub needs_repetition: AtomicBool,
     /// Whether the other end of `stream` is this process's relay to a pair of FIFOs.
     pub is_relayed: bool,
     /// The tree whose socket accepted it, unless that was the leaf's.
@@ -64,6 +69,8 @@ impl Connection {
             stream,
             write_lock: Mutex::default(),
             has_own_view: OnceLock::new(),
+            has_streamed: AtomicBool::new(false),
+            needs_repetition: AtomicBool::new(false),
             is_relayed: false,
             sandbox: None,
             root_paths: Mutex::default(),

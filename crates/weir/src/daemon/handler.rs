@@ -5,15 +5,16 @@ use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
-use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use weir_console::options::convert_seconds;
 use weir_lib::location::{FileIdentity, Location, is_trusted_user};
-use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneResult, StagedStore};
+use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneCause, StagedStore};
 use weir_lib::operations::worktree::{AddWorktreeRequest, RemoveWorktreeRequest};
 use weir_lib::operations::{
     Access, OPERATION_NAMES, Operation, OperationRecord, OperationVisitor, run_operation,
@@ -31,6 +32,7 @@ use super::ownership::LeafOwnership;
 use super::protocol::{
     DaemonStatus, Reply, Request, STATUS_OPERATION, STOP_OPERATION, VERSION, hash_token,
 };
+use super::reclone::RecloneSchedule;
 use super::record_locks::RecordLocks;
 use super::remote_caller::RemoteCaller;
 use super::sandbox_client::{
@@ -48,6 +50,9 @@ pub(crate) struct RequestHandler {
     pub daemon_context: Context,
     pub ownership: Arc<LeafOwnership>,
     pub base_cache_sizer: Mutex<BaseCacheSizer>,
+    /// Each running request holds a clone, so that a reclone can tell when those before an attempt have ended.
+    pub command_generation: Mutex<Arc<()>>,
+    pub reclone_schedule: Mutex<RecloneSchedule>,
     pub record_locks: RecordLocks,
     pub unread_results: UnreadResults,
     pub sandbox_listeners: Arc<SandboxListeners>,
@@ -68,7 +73,7 @@ impl RequestHandler {
         }
         let mut sandbox_client = None;
         loop {
-            let request = match connection.read_request() {
+            let mut request = match connection.read_request() {
                 Ok(request) => request,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     let error = ApiError::new(ErrorCode::Usage, error.to_string());
@@ -85,7 +90,7 @@ impl RequestHandler {
             connection.start_request()?;
             let mut record = None;
             let result = catch_unwind(AssertUnwindSafe(|| {
-                self.run_request(&request, connection, &mut sandbox_client, &mut record)
+                self.run_repeatedly(&mut request, connection, &mut sandbox_client, &mut record)
             }))
             .unwrap_or_else(|_| Err(build_panic_error()));
             let error_code = result.as_ref().err().map(|error| error.code);
@@ -109,55 +114,38 @@ impl RequestHandler {
 
     /// Opens the leaf, which must be closed.
     pub(crate) fn reopen_leaf(&self) -> ApiResult<Leaf> {
-        let lock = &self.ownership.lock;
-        // Thread pools panic if the process may not start a thread.
-        catch_unwind(AssertUnwindSafe(|| {
-            Leaf::open(lock, Connectivity::Daemon, &self.daemon_context)
-        }))
-        .unwrap_or_else(|_| Err(ApiError::new(ErrorCode::Internal, "opening it panicked")))
-        .inspect_err(|error| tracing::warn!(%error, "cannot open the leaf"))
+        catch_open_error(|| {
+            Leaf::open(
+                &self.ownership.lock,
+                Connectivity::Daemon,
+                &self.daemon_context,
+            )
+        })
     }
 
-    fn replace_store(&self, staged: StagedStore, context: &Context) -> ApiResult<RecloneResult> {
-        let mut leaf = self.wait_for_exclusive_access(context)?;
-        let retired = staged.install(leaf.as_ref().map_err(Clone::clone)?, context);
-        *leaf = self.reopen_leaf();
-        *self.base_cache_sizer.lock() = BaseCacheSizer::default();
-        drop(leaf);
-        retired?.delete()
-    }
-
-    /// Holds back new requests, and waits for the running ones. One that is only waiting for a hub
-    /// soon gets a retryable error.
-    fn wait_for_exclusive_access(
+    /// As [`Self::run_request`], and again each time that it yields to an exchange of the store.
+    fn run_repeatedly(
         &self,
-        context: &Context,
-    ) -> ApiResult<RwLockWriteGuard<'_, ApiResult<Leaf>>> {
-        const INTERRUPT_DELAY: Duration = Duration::from_secs(1);
-        const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
-        if let Some(guard) = self.leaf.try_write_for(INTERRUPT_DELAY) {
-            return Ok(guard);
-        }
-        if let Ok(leaf) = &*self.leaf.read() {
-            leaf.interrupt_waits();
-        }
-        let timeout = context
-            .get_timeout()
-            .clamp(INTERRUPT_DELAY, MAX_LOCK_TIMEOUT);
-        let resume_waits = |leaf: &ApiResult<Leaf>| {
-            if let Ok(leaf) = leaf {
-                leaf.resume_waits();
+        request: &mut Request,
+        connection: &Arc<Connection>,
+        sandbox_client: &mut Option<SandboxClient>,
+        record: &mut Option<OperationRecord>,
+    ) -> ApiResult<Box<RawValue>> {
+        connection.has_streamed.store(false, Relaxed);
+        loop {
+            let (start_time, _generation) =
+                (Instant::now(), self.command_generation.lock().clone());
+            let result = self.run_request(request, connection, sandbox_client, record);
+            if !connection.needs_repetition.swap(false, Relaxed)
+                || connection.has_streamed.load(Relaxed)
+                || !result.as_ref().is_err_and(|error| error.retryable)
+            {
+                return result;
             }
-        };
-        let Some(guard) = self.leaf.try_write_for(timeout) else {
-            resume_waits(&self.leaf.read());
-            let message = "another command is still using the old store";
-            return Err(
-                ApiError::new(ErrorCode::Timeout, message).with_hint("run the command again")
-            );
-        };
-        resume_waits(&guard);
-        Ok(guard)
+            if let Some(seconds) = &mut request.timeout_seconds {
+                *seconds = (*seconds - start_time.elapsed().as_secs_f64()).max(0.0);
+            }
+        }
     }
 
     /// Sets `record` if the daemon is to acknowledge the outcome for the client. The first request of a sandboxed
@@ -194,9 +182,9 @@ impl RequestHandler {
             *sandbox_client = Some(SandboxClient::admit(connection, tree)?);
         }
         let sandbox = sandbox_client.as_ref().zip(tree.as_deref());
-        let view = sandbox.map(|(client, tree)| tree.enter_leaf(&client.thread));
+        let command = sandbox.map(|(client, tree)| tree.begin_command(&client.thread));
         let call = OperationCall {
-            leaf: view.as_ref().map_or(leaf, |(leaf, _scope)| leaf),
+            leaf: command.as_ref().map_or(leaf, |command| command.leaf),
             sandbox,
             request,
             connection,
@@ -226,9 +214,14 @@ impl RequestHandler {
             call.parse_parameters::<NoParameters>()?;
             call.check_token()?;
             let (_, context) = call.describe_caller(true)?;
-            let staged = StagedStore::download(leaf, &context)?;
+            let staged = StagedStore::download(leaf, RecloneCause::Command, &context)?;
+            drop(command);
             drop(leaf_guard);
-            return Ok(encode_result(&self.replace_store(staged, &context)?));
+            return Ok(encode_result(&self.replace_store(
+                staged,
+                RecloneCause::Command,
+                &context,
+            )?));
         }
         self.base_cache_sizer
             .lock()
@@ -245,6 +238,13 @@ impl RequestHandler {
         }
         result
     }
+}
+
+/// Calls `open`, and logs its error. Thread pools panic if the process may not start a thread.
+pub(super) fn catch_open_error(open: impl FnOnce() -> ApiResult<Leaf>) -> ApiResult<Leaf> {
+    catch_unwind(AssertUnwindSafe(open))
+        .unwrap_or_else(|_| Err(ApiError::new(ErrorCode::Internal, "opening it panicked")))
+        .inspect_err(|error| tracing::warn!(%error, "cannot open the leaf"))
 }
 
 struct OperationCall<'a> {

@@ -10,6 +10,7 @@ mod ownership;
 mod peer;
 mod pipes;
 pub(crate) mod protocol;
+mod reclone;
 mod record_locks;
 mod remote_caller;
 pub(crate) mod remote_store;

@@ -4,7 +4,9 @@
 //! 2. The daemon creates a pair of FIFOs. The client opens both, and writes a space.
 //! 3. The daemon deletes their names and answers with a space. The client releases the lock.
 //!
-//! So a FIFO has a name only for a moment. A lasting one would block `grep -R` in the working tree forever.
+//! Each lock file, with its pair, is a slot. The daemon adds one when all are locked, so a paused client delays no other.
+//!
+//! A FIFO has a name only for a moment. A lasting one would block `grep -R` in the working tree forever.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
@@ -27,10 +29,19 @@ const PIPE_DIRECTORY: &str = "daemon.pipes";
 const CLIENT_LOCK_FILE: &str = "client.lock";
 const REQUEST_PIPE: &str = "requests";
 const REPLY_PIPE: &str = "replies";
+const MAX_SLOT_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
 /// JSON ignores it, so that of a client that was killed before its turn does no harm.
 const GREETING: [u8; 1] = *b" ";
 const PIPE_MODE: u32 = 0o600;
+
+/// The first slot has the plain names, which are the only ones that 0.5.0 knows.
+fn locate_slot_file(directory: &Path, slot_index: usize, name: &str) -> PathBuf {
+    match slot_index {
+        0 => directory.join(name),
+        _ => directory.join(format!("{slot_index}-{name}")),
+    }
+}
 
 fn open_reader(path: &Path) -> io::Result<File> {
     File::options()
@@ -65,46 +76,87 @@ fn is_locked_by_other(file: &File) -> io::Result<bool> {
 pub(super) struct PipeListener {
     directory: PathBuf,
     _locked_directory: File,
+    slots: Vec<Slot>,
+}
+
+struct Slot {
     client_lock: File,
+    request_path: PathBuf,
+    reply_path: PathBuf,
     /// The daemon's end of the pair that has names. It becomes readable when the client has opened both.
-    pub requests: Option<File>,
+    requests: Option<File>,
 }
 
 impl PipeListener {
-    /// The caller must call [`Self::update_pair`] after each [`weir_os::lease::LEASE_BREAK_SIGNAL`], and periodically.
+    /// The caller must call [`Self::update_pairs`] after each [`weir_os::lease::LEASE_BREAK_SIGNAL`], and periodically.
     pub(super) fn create(leaf_directory: &Path) -> io::Result<Self> {
         let directory = leaf_directory.join(PIPE_DIRECTORY);
         allow_absence(fs::remove_dir_all(&directory))?;
         fs::create_dir(&directory)?;
-        fs::write(directory.join(CLIENT_LOCK_FILE), "\n")?;
+        let slots = vec![Slot::create(&directory, 0)?];
         let locked_directory = File::open(&directory)?;
         locked_directory.lock()?;
         if let Err(error) = request_signal_on_read(locked_directory.as_fd()) {
             tracing::info!(%error, "clients that cannot use the socket wait for a heartbeat");
         }
         Ok(Self {
-            client_lock: File::open(directory.join(CLIENT_LOCK_FILE))?,
             _locked_directory: locked_directory,
             directory,
+            slots,
+        })
+    }
+
+    /// Serves the clients that have locked a slot, and keeps one slot free.
+    pub(super) fn update_pairs(&mut self) -> io::Result<()> {
+        self.slots.iter_mut().try_for_each(Slot::update_pair)?;
+        if self.slots.len() < MAX_SLOT_COUNT && self.iterate_requests().count() == self.slots.len()
+        {
+            self.slots
+                .push(Slot::create(&self.directory, self.slots.len())?);
+        }
+        Ok(())
+    }
+
+    /// Iterates over the FIFOs to poll. Each becomes readable when its client has opened its pair.
+    pub(super) fn iterate_requests(&self) -> impl Iterator<Item = &File> {
+        self.slots.iter().filter_map(|slot| slot.requests.as_ref())
+    }
+
+    /// Returns a socket that is relayed to the client of the FIFO `request_index` of [`Self::iterate_requests`].
+    pub(super) fn accept(&mut self, request_index: usize) -> io::Result<UnixStream> {
+        let mut slots = self.slots.iter_mut().filter(|slot| slot.requests.is_some());
+        slots
+            .nth(request_index)
+            .ok_or(ErrorKind::NotConnected)?
+            .accept()
+    }
+}
+
+impl Slot {
+    fn create(directory: &Path, slot_index: usize) -> io::Result<Self> {
+        let locate_file = |name| locate_slot_file(directory, slot_index, name);
+        // A client must be able to read a byte as soon as the file has its name.
+        let temporary_path = directory.join("new.lock");
+        fs::write(&temporary_path, "\n")?;
+        let client_lock = File::open(&temporary_path)?;
+        fs::rename(temporary_path, locate_file(CLIENT_LOCK_FILE))?;
+        Ok(Self {
+            client_lock,
+            request_path: locate_file(REQUEST_PIPE),
+            reply_path: locate_file(REPLY_PIPE),
             requests: None,
         })
     }
 
     /// Creates a pair if a client waits for one, and deletes that of a client that has gone.
-    pub(super) fn update_pair(&mut self) -> io::Result<()> {
+    fn update_pair(&mut self) -> io::Result<()> {
         match (is_locked_by_other(&self.client_lock)?, &self.requests) {
             (true, None) => {
                 self.delete_names()?;
-                for name in [REPLY_PIPE, REQUEST_PIPE] {
-                    mknodat(
-                        CWD,
-                        self.directory.join(name),
-                        FileType::Fifo,
-                        PIPE_MODE.into(),
-                        0,
-                    )?;
+                for path in [&self.reply_path, &self.request_path] {
+                    mknodat(CWD, path, FileType::Fifo, PIPE_MODE.into(), 0)?;
                 }
-                self.requests = Some(open_reader(&self.directory.join(REQUEST_PIPE))?);
+                self.requests = Some(open_reader(&self.request_path)?);
             }
             (false, Some(_)) => {
                 self.requests = None;
@@ -116,16 +168,15 @@ impl PipeListener {
     }
 
     fn delete_names(&self) -> io::Result<()> {
-        for name in [REQUEST_PIPE, REPLY_PIPE] {
-            allow_absence(fs::remove_file(self.directory.join(name)))?;
+        for path in [&self.request_path, &self.reply_path] {
+            allow_absence(fs::remove_file(path))?;
         }
         Ok(())
     }
 
-    /// Returns a socket that is relayed to the client of [`Self::requests`].
-    pub(super) fn accept(&mut self) -> io::Result<UnixStream> {
+    fn accept(&mut self) -> io::Result<UnixStream> {
         let requests = self.requests.take().ok_or(ErrorKind::NotConnected)?;
-        let replies = open_writer(&self.directory.join(REPLY_PIPE));
+        let replies = open_writer(&self.reply_path);
         self.delete_names()?;
         let mut replies = replies?;
         for pipe in [&requests, &replies] {
@@ -154,7 +205,7 @@ impl PipeListener {
     }
 }
 
-impl Drop for PipeListener {
+impl Drop for Slot {
     fn drop(&mut self) {
         // The next daemon deletes what remains.
         let _ = self.delete_names();
@@ -187,6 +238,23 @@ fn copy_stream(mut source: impl Read, mut destination: impl Write) -> io::Result
     }
 }
 
+/// Returns the index and the locked file of a slot. If all are locked, it signals the daemon, which adds one.
+fn lock_free_slot(directory: &Path) -> io::Result<Option<(usize, File)>> {
+    let open_lock = |index| File::open(locate_slot_file(directory, index, CLIENT_LOCK_FILE));
+    let (mut slot_index, mut lock) = (0, open_lock(0)?);
+    while let Err(error) = lock.try_lock() {
+        if let TryLockError::Error(error) = error {
+            return Err(error);
+        }
+        slot_index += 1;
+        match allow_absence(open_lock(slot_index))? {
+            Some(next_lock) => lock = next_lock,
+            None => return lock.read_exact_at(&mut [0], 0).map(|()| None),
+        }
+    }
+    Ok(Some((slot_index, lock)))
+}
+
 /// A client's end of a pair. It uses no socket call. A timeout fails with `WouldBlock`, as on a socket.
 pub(super) struct PipeStream {
     requests: File,
@@ -200,17 +268,17 @@ impl PipeStream {
         let start_time = Instant::now();
         let directory = leaf_directory.join(PIPE_DIRECTORY);
         let daemon_lock = File::open(&directory)?;
-        let client_lock = File::open(directory.join(CLIENT_LOCK_FILE))?;
-        // The client that holds the lock may be paused.
-        while let Err(error) = client_lock.try_lock() {
-            if !matches!(error, TryLockError::WouldBlock) || start_time.elapsed() >= timeout {
-                return Err(error.into());
+        let (slot_index, client_lock) = loop {
+            match lock_free_slot(&directory)? {
+                Some(slot) => break slot,
+                None if start_time.elapsed() >= timeout => return Err(ErrorKind::WouldBlock.into()),
+                None => std::thread::sleep(POLL_INTERVAL),
             }
-            std::thread::sleep(POLL_INTERVAL);
-        }
+        };
+        let locate_file = |name| locate_slot_file(&directory, slot_index, name);
         client_lock.read_exact_at(&mut [0], 0)?;
         let requests = loop {
-            match open_writer(&directory.join(REQUEST_PIPE)) {
+            match open_writer(&locate_file(REQUEST_PIPE)) {
                 Err(error)
                     if matches!(
                         error.kind(),
@@ -224,7 +292,7 @@ impl PipeStream {
             std::thread::sleep(POLL_INTERVAL);
         };
         let mut stream = Self {
-            replies: open_reader(&directory.join(REPLY_PIPE))?,
+            replies: open_reader(&locate_file(REPLY_PIPE))?,
             requests,
             timeout,
         };
@@ -274,32 +342,50 @@ impl Write for PipeStream {
 mod tests {
     use super::*;
 
-    /// Connects while another client holds the lock and makes no progress.
-    fn connect_beside_paused_client() -> io::Result<()> {
-        let directory = tempfile::tempdir().unwrap();
-        let mut listener = PipeListener::create(directory.path()).unwrap();
+    fn lock_first_slot(listener: &PipeListener) -> File {
         let lock = File::open(listener.directory.join(CLIENT_LOCK_FILE)).unwrap();
         lock.lock().unwrap();
-        listener.update_pair().unwrap();
-        let (sender, receiver) = std::sync::mpsc::channel();
-        let path = directory.path().to_owned();
-        std::thread::spawn(move || {
-            sender.send(PipeStream::connect(&path, Duration::from_millis(100)).map(drop))
-        });
-        receiver.recv_timeout(Duration::from_secs(60)).unwrap()
+        lock
     }
 
     #[test]
-    fn connection_beside_a_paused_client_times_out() {
-        assert_eq!(
-            connect_beside_paused_client().unwrap_err().kind(),
-            ErrorKind::WouldBlock
-        );
+    fn connection_beside_a_paused_client_times_out_if_the_daemon_is_paused_too() {
+        let directory = tempfile::tempdir().unwrap();
+        let listener = PipeListener::create(directory.path()).unwrap();
+        let _lock = lock_first_slot(&listener);
+        let result = PipeStream::connect(directory.path(), Duration::from_millis(100));
+        assert_eq!(result.err().unwrap().kind(), ErrorKind::WouldBlock);
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a paused client blocks the others")]
     fn connection_beside_a_paused_client_succeeds() {
-        connect_beside_paused_client().expect("known issue: a paused client blocks the others");
+        let directory = tempfile::tempdir().unwrap();
+        let mut listener = PipeListener::create(directory.path()).unwrap();
+        let _lock = lock_first_slot(&listener);
+        let path = directory.path().to_owned();
+        let client =
+            std::thread::spawn(move || PipeStream::connect(&path, Duration::from_secs(60)));
+        let mut daemon_end = loop {
+            assert!(!client.is_finished());
+            listener.update_pairs().unwrap();
+            let pipes = listener.iterate_requests();
+            let mut descriptors =
+                Vec::from_iter(pipes.map(|pipe| PollFd::new(pipe, PollFlags::IN)));
+            let _ = poll(
+                &mut descriptors,
+                Timespec::try_from(POLL_INTERVAL).ok().as_ref(),
+            );
+            if let Some(index) = descriptors
+                .iter()
+                .position(|entry| !entry.revents().is_empty())
+            {
+                break listener.accept(index).unwrap();
+            }
+        };
+        let mut client_end = client.join().unwrap().unwrap();
+        daemon_end.write_all(b"reply").unwrap();
+        let mut reply = [0; 5];
+        client_end.read_exact(&mut reply).unwrap();
+        assert_eq!(&reply, b"reply");
     }
 }

@@ -3,6 +3,7 @@
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use weir_format::Id;
 use weir_lib::progress::ProgressUpdate;
@@ -20,6 +21,7 @@ pub(crate) struct RemoteCaller {
 
 impl Caller for RemoteCaller {
     fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+        self.connection.has_streamed.store(true, Relaxed);
         for chunk in bytes.chunks(MAX_PAYLOAD_BYTES) {
             let byte_count = chunk.len();
             self.connection
@@ -29,6 +31,7 @@ impl Caller for RemoteCaller {
     }
 
     fn open_input(&self, path: &Path) -> ApiResult<Box<dyn Read + Send>> {
+        self.connection.has_streamed.store(true, Relaxed);
         self.connection
             .run_callback(Callback::OpenInput { path: path.into() })?;
         Ok(Box::new(ClientInput(self.connection.clone())))
@@ -46,6 +49,12 @@ impl Caller for RemoteCaller {
 
     fn announce_commit(&self, id: Id) {
         let _ = self.connection.send_reply(&Reply::Committed(id), &[]);
+    }
+
+    fn request_repetition(&self) -> bool {
+        let can_repeat = !self.connection.has_streamed.load(Relaxed);
+        self.connection.needs_repetition.store(can_repeat, Relaxed);
+        can_repeat
     }
 
     fn is_disconnected(&self) -> bool {

@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use weir_console::context::CommandContext;
 use weir_console::memory::HeapTrimmer;
 use weir_lib::location::{LeafLock, Location};
+use weir_lib::operations::reclone::delete_retired_store;
 use weir_lib::{ApiError, ApiResult, ErrorCode, Leaf, PathContext};
 use weir_node::Connectivity;
 use weir_os::lease::LEASE_BREAK_SIGNAL;
@@ -67,6 +68,9 @@ pub(crate) fn run_daemon(
     };
     let sandbox_listeners = Arc::new(SandboxListeners::new()?);
     if let Ok(leaf) = &leaf {
+        if let Err(error) = delete_retired_store(&leaf.directory) {
+            tracing::warn!(%error, "cannot delete the store that a reclone has replaced");
+        }
         sandbox_listeners.maintain_trees(leaf);
         let session = weir_lib::Session::new(leaf, &location.tree_root);
         if let Err(error) = session.repair_git_directory(context) {
@@ -80,6 +84,8 @@ pub(crate) fn run_daemon(
             leaf: leaf.into(),
             daemon_context: weir_lib::Context::clone(context),
             base_cache_sizer: Default::default(),
+            command_generation: Default::default(),
+            reclone_schedule: Default::default(),
             record_locks: Default::default(),
             unread_results: Default::default(),
             sandbox_listeners: sandbox_listeners.clone(),
@@ -148,24 +154,22 @@ impl Server {
                 PollFd::new(&self.read_signal_receiver, PollFlags::IN),
                 PollFd::new(&handler.sandbox_listeners.poller, PollFlags::IN),
             ];
-            let pipe = self
+            let first_pipe_index = descriptors.len();
+            let pipes = self
                 .pipe_listener
-                .as_ref()
-                .and_then(|pipes| pipes.requests.as_ref());
-            descriptors.extend(pipe.map(|pipe| PollFd::new(pipe, PollFlags::IN)));
+                .iter()
+                .flat_map(PipeListener::iterate_requests);
+            descriptors.extend(pipes.map(|pipe| PollFd::new(pipe, PollFlags::IN)));
             // A signal interrupts the call, and the next one sees the pipe.
             let _ = poll(&mut descriptors, Some(&poll_timeout));
+            let is_ready = |entry: &PollFd<'_>| !entry.revents().is_empty();
             let [
                 is_client_waiting,
                 is_stop_requested,
                 has_file_signal,
                 is_sandbox_waiting,
-                is_pipe_open,
-            ] = std::array::from_fn(|index| {
-                descriptors
-                    .get(index)
-                    .is_some_and(|entry| !entry.revents().is_empty())
-            });
+            ] = std::array::from_fn(|index| is_ready(&descriptors[index]));
+            let open_pipe_index = descriptors[first_pipe_index..].iter().position(is_ready);
             let must_reopen = match handler.leaf.try_read().as_deref() {
                 None => false,
                 Some(Ok(leaf)) => leaf.node.get_stop_reason().is_some(),
@@ -177,13 +181,14 @@ impl Server {
             } else if must_reopen {
                 return StopCause::NodeFailed;
             }
+            let connection = match self.pipe_listener.as_mut().zip(open_pipe_index) {
+                Some((pipes, index)) => Some(pipes.accept(index).map(Connection::from_relay)),
+                None => is_client_waiting.then(|| Ok(Connection::new(listener.accept()?.0))),
+            };
+            // This changes the indexes of the FIFOs.
             if has_file_signal {
                 self.handle_file_signal();
             }
-            let connection = match &mut self.pipe_listener {
-                Some(pipes) if is_pipe_open => Some(pipes.accept().map(Connection::from_relay)),
-                _ => is_client_waiting.then(|| Ok(Connection::new(listener.accept()?.0))),
-            };
             let mut connections = Vec::from_iter(connection);
             if is_sandbox_waiting {
                 connections.extend(handler.sandbox_listeners.accept_clients());
@@ -208,7 +213,7 @@ impl Server {
     /// Serves the processes that wait for FIFOs.
     fn handle_file_signal(&mut self) {
         let _ = io::Read::read(&mut self.read_signal_receiver, &mut [0; 256]);
-        if let Some(Err(error)) = self.pipe_listener.as_mut().map(PipeListener::update_pair) {
+        if let Some(Err(error)) = self.pipe_listener.as_mut().map(PipeListener::update_pairs) {
             tracing::warn!(%error, "cannot create the FIFOs for a sandboxed client");
         }
     }
@@ -250,6 +255,7 @@ impl Server {
         if leaf.sandboxes.needs_maintenance() {
             SandboxListeners::start_maintenance(handler);
         }
+        handler.start_due_reclone(leaf);
         leaf.trees.replace_dead_mounts();
         leaf.trees.release_deleted();
         leaf.git_directories.release_deleted();

@@ -1,5 +1,6 @@
 //! Replacing a leaf's store, and resuming downloads.
 
+mod growth;
 mod lost_frames;
 mod lost_landings;
 mod overlays;

@@ -20,10 +20,17 @@ pub(super) struct UnpushedWrites {
 }
 
 impl UnpushedWrites {
-    /// Lists those of `leaf`. If it has lost a frame, only a push shows which have survived, so none remains.
-    pub(super) fn collect(leaf: &Leaf, context: &Context) -> ApiResult<Self> {
+    /// Lists those of `leaf`, and those of its own token if it `includes_own_outbox`. If it has lost a frame, only a push shows which have survived, so none remains.
+    pub(super) fn collect(
+        leaf: &Leaf,
+        includes_own_outbox: bool,
+        context: &Context,
+    ) -> ApiResult<Self> {
         let mut unpushed = Self::default();
         leaf.wait_until_durable(leaf.node.begin_request(Request::Flush))?;
+        if includes_own_outbox {
+            unpushed.add_outbox(&leaf.node)?;
+        }
         for node in leaf.node.list_identities() {
             let status = node.get_identity_status().unwrap_or_default();
             if status.unacknowledged_count > 0 && leaf.has_lost_frame() {

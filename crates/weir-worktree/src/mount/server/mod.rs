@@ -186,6 +186,7 @@ impl MountServer {
             let device = read_device(&staging_path)?;
             shared.device.get_or_init(|| device);
             staged.move_to(root)?;
+            mounting::detach_hidden_sandboxes(&shared.directory);
             let listener = Listener::start(
                 &get_descriptor_path(&shared.directory).join(CONTROL_SOCKET),
                 {

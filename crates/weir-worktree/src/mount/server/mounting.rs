@@ -114,6 +114,16 @@ impl Drop for StagedMount<'_> {
     }
 }
 
+/// Detaches the daemon's views of sandboxed trees that a new mount has hidden. No path leads to them, so nothing else could,
+/// and their mount points could not be deleted. `mount_directory` is `.weir/mount`, opened beneath the new mount.
+pub(super) fn detach_hidden_sandboxes(mount_directory: &File) {
+    let directory = get_descriptor_path(mount_directory).join("../sandboxes");
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        let flags = UnmountFlags::DETACH | UnmountFlags::NOFOLLOW;
+        while unmount(entry.path().join("tree"), flags).is_ok() {}
+    }
+}
+
 /// Opens the directory at the canonical `path` without reading it.
 pub(in crate::mount) fn open_path(path: &Path) -> io::Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;

@@ -184,3 +184,22 @@ fn loss_before_the_checkpoint_is_reported_once_the_scrub_has_found_it() {
     assert_losses(&result, vec![describe_loss(&id, Some(&victim), true)]);
     assert_eq!(agent.run_json(&["push"])["landed"], true);
 }
+
+#[test]
+fn widening_whose_frame_is_lost_survives_the_reclone() {
+    let (_cluster, agent, base_id) = start_leaf(&SCOPE);
+    let (scope, destroy_frames) = record_frames(&agent, || {
+        agent.run_json(&["scope", "widen", "--branch", "release-*", "--depth", "3"]);
+        agent.run_json(&["status"])["scope"].to_string()
+    });
+    commit_file(&agent, "later", "later");
+    destroy_frames();
+    assert_leaf_is_damaged(&agent, &base_id);
+    assert!(
+        !agent.run_json(&["status"])["scope"]
+            .to_string()
+            .contains("release")
+    );
+    agent.run_json(&["reclone"]);
+    assert_eq!(agent.run_json(&["status"])["scope"].to_string(), scope);
+}

@@ -32,6 +32,7 @@ struct ProxyState {
     /// The request bytes after which replies are blocked.
     reply_cutoff_bytes: AtomicU64,
     request_bytes: AtomicU64,
+    reply_bytes: AtomicU64,
     connection_filter: OnceLock<fn(usize) -> bool>,
     is_stopped: AtomicBool,
 }
@@ -53,6 +54,7 @@ impl Proxy {
             reply_rate,
             reply_cutoff_bytes: u64::MAX.into(),
             request_bytes: 0.into(),
+            reply_bytes: 0.into(),
             connection_filter: OnceLock::new(),
             is_stopped: false.into(),
         });
@@ -104,6 +106,10 @@ impl Proxy {
         assert!(self.state.connection_filter.set(is_forwarded).is_ok());
     }
 
+    pub fn count_reply_bytes(&self) -> u64 {
+        self.state.reply_bytes.load(SeqCst)
+    }
+
     /// Blocks every reply once clients have sent `byte_count` more bytes. Their requests still arrive.
     pub fn block_replies_after(&self, byte_count: u64) {
         self.state
@@ -122,6 +128,9 @@ impl ProxyState {
         let mut buffer = vec![0; 16 << 10];
         let _ = target.set_nodelay(true);
         while let Ok(length @ 1..) = source.read(&mut buffer) {
+            if !is_request {
+                self.reply_bytes.fetch_add(length as u64, SeqCst);
+            }
             if is_request
                 && self.request_bytes.fetch_add(length as u64, SeqCst) + length as u64
                     >= self.reply_cutoff_bytes.load(SeqCst)

@@ -1,0 +1,180 @@
+//! What a leaf's working trees and outbox need of its store.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
+
+use weir_format::{Id, Kind, Record, Reference, parse_records};
+use weir_store::StoreError;
+use weir_sync::list_unresolvable_commits;
+use weir_worktree::TreeRegistry;
+use weir_worktree::mount::is_mounted_tree;
+
+use super::damaged_leaf::{CommitUse, is_caused_by_loss, read_tree_state};
+use crate::tree_state::unlanded::{CommitStatus, list_imports};
+use crate::{ApiResult, Context, Leaf, Session};
+
+/// How many commits of each working tree's own branch are kept, beyond the scope.
+const MAX_TASK_COMMIT_COUNT: usize = 256;
+
+/// Sorts a manifest that a damaged store does not show after all others.
+pub(super) const UNKNOWN_ORDINAL: u64 = u64::MAX;
+
+/// What the new store must hold, whatever its scope.
+#[derive(Default)]
+pub(super) struct RetainedSet {
+    /// The manifests with their ordinals in the old store, so that parents come first.
+    pub manifests: BTreeSet<(u64, Id)>,
+    /// The results of pending merges, which `restore` reads, and the files that mounted trees have no copy of.
+    pub contents: Vec<Reference>,
+    /// The root, the checked-out manifest and the merge's parents of each tree with a pending merge.
+    pub merges: Vec<(PathBuf, Option<Id>, Vec<Id>)>,
+    /// The commits that each tree is at, is merging or has yet to land.
+    pub uses: BTreeSet<CommitUse>,
+}
+
+impl RetainedSet {
+    /// Leaves out the sandboxed trees whose counts of commands are in `command_counts`, and updates that.
+    pub(super) fn collect(
+        leaf: &Leaf,
+        command_counts: &mut HashMap<String, u64>,
+        context: &Context,
+    ) -> ApiResult<Self> {
+        let mut retained = RetainedSet::default();
+        let unresolvable_ids = list_unresolvable_commits(leaf.node.store());
+        let mut ids = list_unpushed_manifests(leaf)?;
+        ids.retain(|id| !unresolvable_ids.contains(id));
+        let mut roots = TreeRegistry::new(&leaf.directory).list_roots()?;
+        roots.extend(leaf.directory.parent().map(Path::to_owned));
+        for root in &roots {
+            ids.extend(retained.add_tree(leaf, root, context)?);
+        }
+        for tree in leaf.sandboxes.list() {
+            let count = tree.count_finished_commands();
+            if command_counts.insert(tree.name.clone(), count) == Some(count) {
+                continue;
+            }
+            tree.mount_private_view()?;
+            let context = &context.for_host_command(&tree.root);
+            match tree.run_confined(|leaf| retained.add_tree(leaf, &tree.root, context)) {
+                Err(_) if leaf.sandboxes.get(&tree.name).is_none() => {}
+                result => ids.extend(result?),
+            }
+        }
+        for id in ids {
+            if let Some(info) = leaf.node.store().get_manifest_info(id)? {
+                retained.manifests.insert((info.ordinal, id));
+            } else if leaf.has_lost_frame() {
+                retained.manifests.insert((UNKNOWN_ORDINAL, id));
+            }
+        }
+        Ok(retained)
+    }
+
+    /// Adds what the tree at `root` needs, apart from its manifests, which it returns.
+    fn add_tree(&mut self, leaf: &Leaf, root: &Path, context: &Context) -> ApiResult<Vec<Id>> {
+        let unresolvable_ids = leaf.list_unresolvable_commits()?;
+        let mut ids = Vec::new();
+        let session = Session::new(leaf, root);
+        let state = read_tree_state(&session, context)?;
+        let mut used_ids = Vec::from_iter(state.id);
+        if let Some(id) = state.id
+            && !leaf.is_protected(&state.branch, context)?
+        {
+            ids.extend(list_task_commits(leaf, id, &state.branch)?);
+        }
+        if is_mounted_tree(root)? {
+            self.contents.extend(list_mounted_contents(&session)?);
+        }
+        if let Some(merge) = state.merge {
+            self.contents.extend(merge.list_contents());
+            used_ids.extend(&merge.parents);
+            self.merges.push((root.to_owned(), state.id, merge.parents));
+        }
+        let commits = session.load_saved_state()?.commits.into_iter();
+        // git may return to a commit that is not pending.
+        let commits = commits.filter(|(status, _)| *status != CommitStatus::Provisional);
+        let commits = commits
+            .map(|(_, commit)| commit)
+            .chain(list_imports(&session)?);
+        used_ids.extend(
+            commits
+                .map(|commit| commit.id)
+                .filter(|id| !unresolvable_ids.contains(id)),
+        );
+        self.uses.extend(used_ids.iter().map(|&id| CommitUse {
+            id,
+            is_checked_out: state.id == Some(id),
+            root: root.to_owned(),
+        }));
+        ids.extend(used_ids);
+        Ok(ids)
+    }
+}
+
+/// Returns the stored contents that the session's mounted tree has no copy of.
+fn list_mounted_contents(session: &Session) -> ApiResult<Vec<Reference>> {
+    let leaf = session.leaf;
+    let tree_context = weir_worktree::TreeContext::new(leaf.queries.history(), &session.sink);
+    let tree = leaf.trees.open_tree(session.tree_root);
+    match tree.and_then(|tree| Ok(tree.list_referenced_contents(tree_context)?)) {
+        // The tree's commit is lost. Those of its files that survive are in the latest writes.
+        Err(error) if is_caused_by_loss(&error, leaf) => {
+            let references = list_latest_writes(leaf)?.into_iter().flatten();
+            Ok(references
+                .filter(|reference| reference.kind != Kind::Manifest)
+                .collect())
+        }
+        result => result,
+    }
+}
+
+/// Returns the manifests of [`list_latest_writes`].
+pub(crate) fn list_unpushed_manifests(leaf: &Leaf) -> ApiResult<Vec<Id>> {
+    let references = list_latest_writes(leaf)?.into_iter().flatten();
+    let manifests = references.filter(|reference| reference.kind == Kind::Manifest);
+    Ok(manifests.map(|reference| reference.id).collect())
+}
+
+/// Returns the artifacts of each of the latest writes, as many as are unacknowledged. An earlier write that is stuck makes
+/// this include an acknowledged one.
+pub(crate) fn list_latest_writes(leaf: &Leaf) -> ApiResult<Vec<Vec<Reference>>> {
+    let store = leaf.node.store();
+    let write_count = leaf.node.get_status()?.unacknowledged_count;
+    let origin = leaf.node.get_identity().get_origin();
+    let last_sequence = store.get_durable_sequence(origin);
+    let mut writes = Vec::new();
+    for sequence in last_sequence.saturating_sub(write_count) + 1..=last_sequence {
+        let batch = match store.read_batch(origin, sequence) {
+            Err(StoreError::Damaged(_) | StoreError::UnreadableBatch { .. })
+                if leaf.has_lost_frame() =>
+            {
+                None
+            }
+            result => result?,
+        };
+        if let Some(batch) = batch {
+            let records = parse_records(batch.body)?.into_iter();
+            writes.push(Vec::from_iter(
+                records.map(|Record { kind, id, .. }| Reference { kind, id }),
+            ));
+        }
+    }
+    Ok(writes)
+}
+
+/// Returns the nearest ancestors of `head_id` on `branch`, and their parents.
+fn list_task_commits(leaf: &Leaf, head_id: Id, branch: &str) -> ApiResult<Vec<Id>> {
+    let mut ids = vec![head_id];
+    for index in 0..MAX_TASK_COMMIT_COUNT {
+        let Some(&id) = ids.get(index) else {
+            break;
+        };
+        if let Some(mut info) = leaf.node.store().get_manifest_info(id)?
+            && info.branch == branch
+        {
+            info.parents.retain(|parent| !ids.contains(parent));
+            ids.extend(info.parents);
+        }
+    }
+    Ok(ids)
+}
