@@ -34,6 +34,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [failing-calls](design/failing-calls.md) | Failing each system call in turn |
 | [failover](design/failover.md) | Leaving a bad hub within a second |
 | [listing-tasks](design/listing-tasks.md) | The open tasks that change a path |
+| [partitioned-site](design/partitioned-site.md) | How long a read waits for hubs that its own does not reach |
 | [overload](design/overload.md) | A shortage of CPU costs throughput in proportion |
 | [leader-placement](design/leader-placement.md) | The leadership moves to a voter with better links |
 | [concurrent-position](design/concurrent-position.md) | The position file is synced while the log is |

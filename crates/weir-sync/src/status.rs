@@ -194,6 +194,7 @@ struct SharedFields {
     may_lack_revocations: AtomicBool,
     is_rolled_back: AtomicBool,
     is_in_minority: AtomicBool,
+    is_hub_stale: AtomicBool,
     read_fault: RwLock<Option<String>>,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
     identities: RwLock<HashMap<Identity, IdentityStatus>>,
@@ -309,6 +310,15 @@ impl SharedState {
 
     pub(crate) fn mark_rolled_back(&self) {
         self.0.is_rolled_back.store(true, Ordering::Release);
+    }
+
+    /// Whether a leaf's hub has reported that it lags or is not serving, so that it may lack acknowledged pushes.
+    pub fn is_hub_stale(&self) -> bool {
+        self.0.is_hub_stale.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_hub_stale(&self, value: bool) {
+        self.0.is_hub_stale.store(value, Ordering::Relaxed);
     }
 
     pub(crate) fn set_in_minority(&self, value: bool) {

@@ -13,7 +13,6 @@ A daemon's reads stalled for 4 to 5 s or more each time its tolerance of lagging
 
 **Fix, for requests by id.** A manifest and a merge base cannot be stale, so the leaf asks a lagging hub for them at once. A scoped leaf lists the heads there first, and answers no pull or branch from that listing.
 
-**Open, for a leaf's first pull or read by name,** which is every such command without a daemon. Until the connection timeout, a silent hub cannot be told from a distant or busy one that has newer commits.
-So any shorter wait gives a stale answer in the run in which that hub replies just after it. Dialing all hubs at once would still leave the 5 s of that timeout.
+**Fix, for a leaf's first pull or read by name,** which is every such command without a daemon. It waits 0.7 s if its hub reaches no majority either ([the options](../../design/partitioned-site.md)).
 
-**Tests,** in crates/weir-sync/tests/protocol/landing/minority.rs: `only_the_first_read_of_a_leaf_in_a_partitioned_site_waits` and `requests_by_id_in_a_partitioned_site_wait_for_no_silent_hub` failed before. `a_pull_in_a_partitioned_site_does_not_wait_for_the_silent_hubs` is expected to fail.
+**Tests,** in crates/weir-sync/tests/protocol/landing/minority.rs: `only_the_first_read_of_a_leaf_in_a_partitioned_site_waits`, `requests_by_id_in_a_partitioned_site_wait_for_no_silent_hub` and `a_pull_in_a_partitioned_site_does_not_wait_for_the_silent_hubs` failed before.

@@ -26,6 +26,7 @@ pub(crate) fn select_heads(
         leaf.fetch_branch(branch, context).map_err(|error| {
             error.with_context(format!("cannot ask a hub for the heads of {branch:?}"))
         })?;
+        leaf.report_stale_hub(branch, context);
     }
     if let Some(record) = weir_sync::read_branch_record(leaf.queries.store(), branch)?
         && record.are_heads_forks()

@@ -102,6 +102,15 @@ impl Leaf {
         )
     }
 
+    /// Says that `branch` may be outdated if the leaf has found no better hub than one that lags or is cut off.
+    pub(crate) fn report_stale_hub(&self, branch: &str, context: &Context) {
+        if self.node.shared().is_hub_stale() {
+            context.report_notice(&escape_text(&format!(
+                "{branch} may be outdated on this leaf: its hub lags or is cut off, and no other hub has answered"
+            )));
+        }
+    }
+
     /// Stores the tip that a landing has made, for the next command. The landing stands if that fails.
     pub(crate) fn show_landed_tip(&self, branch: &str, context: &Context) {
         if let Err(error) = self.fetch_branch(branch, context) {

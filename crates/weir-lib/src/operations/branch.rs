@@ -61,7 +61,7 @@ pub(crate) fn refresh_branch(branch: &str, session: &Session, context: &Context)
     }
     let error = match leaf.fetch_branch(branch, context) {
         Err(error) if is_connection_error(&error) => error,
-        result => return result,
+        result => return result.inspect(|()| leaf.report_stale_hub(branch, context)),
     };
     let is_followed = leaf.is_followed(branch)?;
     let has_head = leaf.queries.find_branch_head(branch)?.is_some();

@@ -12,7 +12,6 @@ mod metadata;
 mod outbox;
 mod own_commits;
 mod pulls;
-mod push_hedge;
 mod pushes_in_flight;
 mod relay;
 mod scope;
@@ -23,6 +22,7 @@ mod withheld;
 use std::time::Duration;
 
 use weir_format::{Origin, Reference};
+use weir_protocol::BranchMessage;
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
@@ -303,6 +303,10 @@ impl Leaf {
                     scope.handle_listing(&mut self.replica, request_id, listing);
                 }
             }
+            Message::Branch(BranchMessage::Rejected {
+                request_id: failover::MAJORITY_CHECK_REQUEST_ID,
+                error,
+            }) if error.code == ErrorCode::Unavailable => self.hubs.record_minority(id),
             Message::Branch(message) if !self.epoch_limit.admit_message(&message) => {}
             Message::Branch(message) => {
                 let is_followed = |branch: &str| {
@@ -640,6 +644,10 @@ impl Leaf {
             }
             self.reset_hub_requests();
         }
+        if self.is_feed_awaited() {
+            self.hubs.check_majority(&mut self.replica);
+        }
+        (self.replica.shared).set_hub_stale(self.hubs.may_be_stale());
         self.relay
             .update(&mut self.replica, self.feed.get_small_connection());
         let connections = self

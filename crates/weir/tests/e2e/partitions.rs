@@ -16,6 +16,31 @@ use crate::support::{Cluster, collect_field, get_string, wait_until};
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
 #[test]
+fn reads_in_a_minority_say_that_they_may_be_outdated() {
+    let cluster = Cluster::start(5);
+    let writer = cluster.clone_agent("writer", &["--hub", "hub-1"]);
+    writer.write_file("file", "root");
+    writer.commit_and_push("root");
+    let arguments = ["--hub=hub-1", "--branch=main", "--depth=1", "--no-daemon"];
+    let reader = cluster.clone_agent("reader", &arguments);
+    writer.write_file("file", "task");
+    let commit = writer.run_json(&["commit", "-m", "task", "--branch", "task", "--push"]);
+    let outcome = reader.try_json(&["checkout", "task"]);
+    assert_eq!(outcome.expect_json()["id"], commit["id"]);
+    assert!(!outcome.stderr.contains("outdated"), "{}", outcome.stderr);
+
+    for hub in ["hub-3", "hub-4", "hub-5"] {
+        cluster.signal_hub(hub, rustix::process::Signal::STOP);
+    }
+    wait_until("the hub reports that it is in a minority", || {
+        let outcome = reader.try_json(&["checkout", "task"]);
+        assert_eq!(outcome.expect_json()["id"], commit["id"]);
+        outcome.stderr.contains("task may be outdated on this leaf")
+    });
+    assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], false);
+}
+
+#[test]
 fn checkouts_are_whole_while_a_large_file_crosses_a_slow_link() {
     let cluster = Cluster::start(3);
     let network = Network::interpose(&cluster);

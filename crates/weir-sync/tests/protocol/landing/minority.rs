@@ -1,7 +1,7 @@
 //! A leaf that prefers a hub of a minority that is cut off from the other hubs.
 
 use weir_format::Id;
-use weir_sync::{NodeState, Request, Response, Scope};
+use weir_sync::{JobKind, NodeState, Request, Response, Scope};
 
 use crate::support::{Cluster, seconds};
 
@@ -73,15 +73,47 @@ fn only_the_first_read_of_a_leaf_in_a_partitioned_site_waits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pull in a partitioned site waits for the silent hubs")]
 fn a_pull_in_a_partitioned_site_does_not_wait_for_the_silent_hubs() {
-    let (mut cluster, _) = start_leaf_in_partitioned_site(None);
-    let start_time = cluster.network.now;
-    cluster.request("leaf", Request::Pull).unwrap();
-    assert!(
-        cluster.network.now < start_time + seconds(2.0),
-        "known issue: a pull in a partitioned site waits for the silent hubs"
-    );
+    for scope in [None, Some(Scope::default())] {
+        let (mut cluster, _) = start_leaf_in_partitioned_site(scope);
+        let start_time = cluster.network.now;
+        cluster.request("leaf", Request::Pull).unwrap();
+        let error = cluster.confirm_tip("leaf").unwrap_err();
+        assert!(error.message.contains("no majority"), "{error}");
+        assert!(cluster.network.now < start_time + seconds(0.9));
+    }
+}
+
+#[test]
+fn a_leaf_in_a_minority_reads_from_the_only_distant_hub_that_it_reaches() {
+    for reachable_hub in ["hub-a", "hub-d", "hub-h"] {
+        let (mut cluster, root) = start_leaf_in_partitioned_site(None);
+        cluster.network.kill("leaf");
+        cluster.heal_link(["leaf", reachable_hub]);
+        let id = cluster.push_task(reachable_hub, root);
+        cluster.network.get_node(reachable_hub).added_latency = seconds(0.1);
+        cluster.start_leaf_with("leaf", "hub-i", |_| {});
+        cluster.request("leaf", Request::Pull).unwrap();
+        assert!(cluster.is_visible("leaf", id), "{reachable_hub}");
+    }
+}
+
+#[test]
+fn a_read_waits_for_slow_hubs_if_its_lagging_hub_reaches_a_majority() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, others) = cluster.find_roles("hub-a");
+    cluster.network.get_node(&others[0]).hung_job_kind = Some(JobKind::StoreFlush);
+    let id = cluster.push_task(&leader, root);
+    cluster.run_for(seconds(3.0));
+    cluster.partition("leaf", &[&leader, &others[1]]);
+    cluster.start_leaf_with("leaf", &others[0], |options| {
+        options.scope = Some(Scope::default())
+    });
+    let pull = cluster.begin_request("leaf", Request::Pull);
+    cluster.run_for(seconds(3.0));
+    cluster.network.blocked.clear();
+    cluster.wait_for_reply("leaf", pull).unwrap();
+    assert!(cluster.is_visible("leaf", id));
 }
 
 #[test]
@@ -105,7 +137,7 @@ fn requests_by_id_in_a_partitioned_site_wait_for_no_silent_hub() {
     cluster.push("leaf");
     assert!(cluster.network.now < start_time + seconds(0.2));
     // Another hub may have newer heads.
-    cluster.run_for(seconds(1.0));
+    cluster.run_for(seconds(0.5));
     assert!(!cluster.has_reply("leaf", by_name) && !cluster.has_reply("leaf", pull));
     cluster.wait_for_reply("leaf", by_name).unwrap();
     cluster.wait_for_reply("leaf", pull).unwrap();

@@ -3,6 +3,10 @@
 //! The leaf connects to other hubs while it keeps the suspect one, and moves only when one of them reports that it
 //! is serving. A false suspicion therefore costs a handshake and no outage, which allows short timeouts.
 
+mod push_hedge;
+mod staleness;
+mod suspicion;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -11,9 +15,12 @@ use rand::seq::SliceRandom;
 use weir_format::Lane;
 use weir_store::Store;
 
+use self::push_hedge::PushHedge;
+pub(super) use self::staleness::MAJORITY_CHECK_REQUEST_ID;
+use self::staleness::MajorityCheck;
+pub(super) use self::suspicion::HubUsage;
+use self::suspicion::Suspicion;
 use super::metadata::{decode_hub_changes, encode_hub_changes};
-use super::outbox::Outbox;
-use super::push_hedge::PushHedge;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
     Action, AdminChange, ConnectionId, Endpoint, ErrorCode, HubAddress, LeafOptions, Membership,
@@ -30,30 +37,6 @@ const MAX_DIAL_DELAY: Duration = Duration::from_millis(700);
 /// The first and the greatest interval between attempts to return to the first hub.
 const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(2500);
 const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(30);
-/// The greatest time that an answer may take, however often the leaf has moved.
-const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
-/// How many heartbeats a hub may miss while something is waiting for it.
-const MAX_MISSED_HEARTBEAT_COUNT: u32 = 2;
-/// How long a hub must miss no two heartbeats in a row before the limits on its silence are the shortest again.
-const SILENCE_BACKOFF_DURATION: Duration = Duration::from_secs(10);
-/// How long the leaf accepts lagging hubs after it has found no other, as when most voters are down.
-const LAG_TOLERANCE_DURATION: Duration = Duration::from_secs(30);
-/// How long before the end of that time the next search starts, so that no read waits for its silent hubs.
-const LAG_SEARCH_DURATION: Duration = Duration::from_secs(10);
-
-/// What the rest of the leaf is waiting for at the current hub.
-pub(super) struct HubUsage<'a> {
-    pub outbox: &'a Outbox,
-    /// The connection whose silence counts, since it carries the feed or answers pings.
-    pub monitored_connection: Option<ConnectionId>,
-    /// Whether a request may be waiting for that connection.
-    pub is_awaited: bool,
-    pub oldest_pull_time: Option<Time>,
-    /// Whether the hub seems to reach no majority of the voters.
-    pub lacks_majority: bool,
-    /// Whether the hub withholds its feed or the answer to a query.
-    pub is_stalled: bool,
-}
 
 /// The leaf's connections to hubs.
 pub(super) struct HubLinks {
@@ -98,42 +81,6 @@ enum Search {
     Running,
 }
 
-/// The reasons to leave the current hub.
-struct Suspicion {
-    is_silent: bool,
-    is_unhealthy: bool,
-    /// Whether another identity has left the hub for one of those two reasons, since this one connected.
-    is_avoided: bool,
-    lacks_majority: bool,
-    is_stalled: bool,
-    is_overdue: bool,
-    is_hedge_due: bool,
-}
-
-impl Suspicion {
-    /// Whether the hub seems to have failed, as opposed to being slow.
-    fn is_failure(&self) -> bool {
-        (self.is_silent || self.is_unhealthy) && !self.is_avoided
-    }
-
-    fn is_slowness(&self) -> bool {
-        self.lacks_majority || self.is_stalled || self.is_overdue || self.is_hedge_due
-    }
-
-    /// Returns `None` if the hub is not suspect.
-    fn describe(&self) -> Option<&'static str> {
-        let reasons = [
-            (self.is_silent, "is silent"),
-            (self.is_unhealthy, "is not serving, or lags"),
-            (self.is_avoided, "has failed for another identity"),
-            (self.lacks_majority, "does not answer for the leader"),
-            (self.is_stalled, "withholds data"),
-            (self.is_overdue || self.is_hedge_due, "is slow"),
-        ];
-        (reasons.into_iter()).find_map(|(holds, text)| holds.then_some(text))
-    }
-}
-
 struct Link {
     hub: HubAddress,
     /// The connection of each lane. Only the current hub has a bulk connection.
@@ -141,7 +88,10 @@ struct Link {
     /// `None` until the hub's welcome.
     state: Option<NodeState>,
     is_lagging: bool,
+    majority_check: MajorityCheck,
     start_time: Time,
+    /// Zero until the link becomes the current one.
+    handshake_duration: Duration,
 }
 
 impl Link {
@@ -237,16 +187,6 @@ impl HubLinks {
             .is_some_and(|link| link.state == Some(NodeState::Serving))
     }
 
-    /// Returns the connection on which to ask what the hub has. A hub that lags or has lost its peers may be stale, so
-    /// it is asked only after every other has been tried.
-    pub(crate) fn get_readable_connection(&self, replica: &Replica) -> Option<ConnectionId> {
-        let link = self.current.as_ref()?;
-        if !self.is_acceptable_at(replica.now, link) && self.failure_count + 1 < self.order.len() {
-            return None;
-        }
-        link.get_small_connection()
-    }
-
     /// Returns the connection on which to ask for a manifest by its id, whose answer cannot be stale.
     pub(crate) fn get_fetch_connection(&self) -> Option<ConnectionId> {
         self.current.as_ref()?.get_small_connection()
@@ -272,6 +212,9 @@ impl HubLinks {
         let mut links = self.current.iter_mut().chain(&mut self.candidates);
         if let Some(link) = links.find(|link| link.get_small_connection() == Some(id)) {
             (link.state, link.is_lagging) = (Some(state), is_lagging);
+            if !link.may_be_stale() {
+                link.majority_check = MajorityCheck::Unsent;
+            }
         }
     }
 
@@ -325,28 +268,6 @@ impl HubLinks {
             .min_by_key(|&index| is_first_attempt && is_avoided(replica, &self.order[index]))?;
         self.next_index = index + 1;
         Some(self.order[index].clone())
-    }
-
-    fn assess_hub(&self, replica: &Replica, usage: &HubUsage<'_>) -> Suspicion {
-        let [connection, _] = self.get_connections();
-        Suspicion {
-            is_silent: self.is_awaited_hub_silent(replica, usage)
-                || connection.is_some_and(|id| self.is_connection_silent(replica, usage, id)),
-            is_unhealthy: !self.current.as_ref().is_some_and(|link| {
-                self.is_acceptable(replica, link) && self.order.contains(&link.hub)
-            }),
-            is_avoided: self.current.as_ref().is_some_and(|link| {
-                (replica.failure_backoff)
-                    .get_departure_time(replica.now, &link.hub.name)
-                    .is_some_and(|time| link.start_time < time)
-            }),
-            lacks_majority: usage.lacks_majority,
-            is_stalled: usage.is_stalled,
-            is_overdue: self.is_hub_slow(replica, usage),
-            is_hedge_due: self
-                .get_hedge_deadline(usage.outbox)
-                .is_some_and(|deadline| deadline <= replica.now),
-        }
     }
 
     /// Looks for another hub while the current one is suspect. Returns whether the leaf has moved.
@@ -452,107 +373,6 @@ impl HubLinks {
         true
     }
 
-    /// Starts to accept lagging hubs once a search has come to one for the second time.
-    fn update_lag_tolerance(&mut self, replica: &mut Replica) {
-        for link in self.candidates.iter().filter(|link| link.is_lagging) {
-            if !self.lagging_hubs.insert(link.hub.name.clone()) {
-                let duration =
-                    LAG_TOLERANCE_DURATION.mul_f64(replica.random.random_range(0.5..1.5));
-                self.lag_tolerance_end_time = replica.now + duration;
-            }
-        }
-    }
-
-    fn is_acceptable(&self, replica: &Replica, link: &Link) -> bool {
-        self.is_acceptable_at(replica.now + LAG_SEARCH_DURATION, link)
-    }
-
-    fn is_acceptable_at(&self, time: Time, link: &Link) -> bool {
-        link.state == Some(NodeState::Serving)
-            && (!link.is_lagging
-                || time < self.lag_tolerance_end_time
-                || (self.accepts_lagging_preferred_hub
-                    && self.preferred_hub.as_ref() == Some(&link.hub.name)))
-    }
-
-    fn is_connection_silent(
-        &self,
-        replica: &Replica,
-        usage: &HubUsage<'_>,
-        id: ConnectionId,
-    ) -> bool {
-        let exponent = self.silent_move_count.saturating_sub(1);
-        let timeout = compute_backoff(replica.tuning.failover_timeout, exponent, Duration::MAX);
-        usage.monitored_connection == Some(id)
-            && replica
-                .connections
-                .get(&id)
-                .is_none_or(|connection| connection.get_silence(replica.now) >= timeout)
-    }
-
-    fn update_silence_backoff(&mut self, replica: &Replica) {
-        let [id, _] = self.get_connections();
-        let threshold = replica.tuning.heartbeat_interval * MAX_MISSED_HEARTBEAT_COUNT;
-        if let Some(connection) = id.and_then(|id| replica.connections.get(&id))
-            && connection.get_silence(replica.now) >= threshold
-        {
-            self.last_silence_time = replica.now;
-        } else if replica.get_age(self.last_silence_time) >= SILENCE_BACKOFF_DURATION {
-            self.silent_move_count = 0;
-        }
-    }
-
-    /// Whether the hub has missed two heartbeats while a push or a request is waiting for it. Idle leaves wait for
-    /// the failover timeout, so a short stall of a hub moves only the few that gain from it.
-    fn is_awaited_hub_silent(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
-        let [id, _] = self.get_connections();
-        let Some(connection) = id.and_then(|id| replica.connections.get(&id)) else {
-            return false;
-        };
-        let timeout = compute_backoff(
-            replica.tuning.heartbeat_interval * MAX_MISSED_HEARTBEAT_COUNT,
-            self.timeout_backoff_exponent
-                .max(self.silent_move_count.saturating_sub(1)),
-            Duration::MAX,
-        );
-        connection.get_silence(replica.now) >= timeout
-            && (usage.outbox.is_overdue(replica.now, timeout)
-                || (usage.monitored_connection == id && usage.is_awaited))
-    }
-
-    /// Returns when the pushes in flight will have taken much longer than usual.
-    pub(super) fn get_hedge_deadline(&self, outbox: &Outbox) -> Option<Time> {
-        outbox.get_hedge_deadline(self.push_hedge.get_timeout()?)
-    }
-
-    /// Whether the current hub has left a push or a pull unanswered for too long.
-    fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
-        let tuning = &replica.tuning;
-        let timeout = compute_backoff(
-            tuning.failover_timeout,
-            self.timeout_backoff_exponent,
-            MAX_ANSWER_TIMEOUT,
-        );
-        usage.outbox.is_overdue(replica.now, timeout)
-            || usage
-                .oldest_pull_time
-                .is_some_and(|time| replica.get_age(time) >= timeout)
-    }
-
-    /// Shortens the time that an answer may take again, after one that took only `latency`.
-    pub(super) fn record_answer_latency(&mut self, replica: &mut Replica, latency: Duration) {
-        replica.dial_budget.record_answer();
-        self.push_hedge.record_answer(latency);
-        let timeout = compute_backoff(
-            replica.tuning.failover_timeout,
-            self.timeout_backoff_exponent,
-            Duration::MAX,
-        );
-        if latency < timeout / 4 {
-            self.timeout_backoff_exponent = self.timeout_backoff_exponent.saturating_sub(1);
-        }
-    }
-
     fn dial_hub(&mut self, replica: &mut Replica, hub: HubAddress) {
         let id = replica.connect(Endpoint::Hub(hub.clone()), Lane::Small);
         let link = Link {
@@ -560,7 +380,9 @@ impl HubLinks {
             connections: [Some(id), None],
             state: None,
             is_lagging: false,
+            majority_check: MajorityCheck::default(),
             start_time: replica.now,
+            handshake_duration: Duration::ZERO,
         };
         self.candidates.push(link);
     }
@@ -606,8 +428,9 @@ impl HubLinks {
             Some(replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
 
         // A hub that took long to connect to is far away, and its answers will take long too.
-        let handshake_ratio = replica
-            .get_age(link.start_time)
+        link.handshake_duration = replica.get_age(link.start_time);
+        let handshake_ratio = link
+            .handshake_duration
             .div_duration_f64(replica.tuning.failover_timeout);
         self.timeout_backoff_exponent = self
             .timeout_backoff_exponent
