@@ -20,7 +20,7 @@ use weir_os::files::allow_absence;
 use weir_os::mount_table::MountTable;
 
 use super::connection::Connection;
-use super::protocol::{Callback, MAX_PAYLOAD_BYTES};
+use super::protocol::{Callback, MAX_PROOF_FILE_BYTES};
 
 /// The start of the name of each entry that a client creates as a proof.
 pub(crate) const PROOF_PREFIX: &str = ".weir-access-";
@@ -255,9 +255,9 @@ pub(crate) fn read_proof_file(path: &Path) -> io::Result<Vec<u8>> {
         .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)
         .open(path)?;
     let mut bytes = Vec::new();
-    file.take(MAX_PAYLOAD_BYTES as u64 + 1)
+    file.take(MAX_PROOF_FILE_BYTES as u64 + 1)
         .read_to_end(&mut bytes)?;
-    if bytes.len() > MAX_PAYLOAD_BYTES {
+    if bytes.len() > MAX_PROOF_FILE_BYTES {
         return Err(io::ErrorKind::FileTooLarge.into());
     }
     Ok(bytes)

@@ -14,8 +14,9 @@ use weir_sync::Release;
 use super::callbacks::CallbackHandler;
 use super::peer::PeerCredentials;
 use super::protocol::{
-    CallbackResult, DaemonStatus, HEARTBEAT_INTERVAL, Reply, Request, STATUS_OPERATION,
-    STOP_OPERATION, VERSION, encode_message, hash_token, read_message, read_payload,
+    CallbackResult, DaemonStatus, HEARTBEAT_INTERVAL, MAX_PAYLOAD_BYTES, Reply, Request,
+    STATUS_OPERATION, STOP_OPERATION, VERSION, encode_message, hash_token, read_message,
+    read_payload,
 };
 use super::sandbox_client::{ACKNOWLEDGE_OPERATION, Acknowledgement};
 use super::transport::{Transport, connect_to_daemon, is_denied};
@@ -319,9 +320,11 @@ impl DaemonClient {
                 Reply::Heartbeat {} => state.is_started = true,
                 Reply::Notice(message) => caller.report_notice(&message),
                 Reply::Progress(update) => caller.report_progress(update.as_ref()),
-                Reply::Output { byte_count } => {
-                    caller.write_output(&read_payload(connection, byte_count)?)?
-                }
+                Reply::Output { byte_count } => caller.write_output(&read_payload(
+                    connection,
+                    byte_count,
+                    MAX_PAYLOAD_BYTES,
+                )?)?,
                 Reply::Committed(id) => state.committed_id = Some(id),
                 // The client locates the record itself, and deletes no path that a daemon names.
                 Reply::Record(_) => {}

@@ -17,7 +17,8 @@ use weir_os::unix_socket::has_unread_data;
 
 use super::peer::PeerCredentials;
 use super::protocol::{
-    Callback, CallbackResult, Reply, Request, encode_message, read_message, read_payload,
+    Callback, CallbackResult, MAX_PAYLOAD_BYTES, MAX_PROOF_FILE_BYTES, Reply, Request,
+    encode_message, read_message, read_payload,
 };
 use super::sandbox_listeners::SandboxName;
 
@@ -186,11 +187,18 @@ impl Connection {
 
     /// Has the client do `callback`, and returns the bytes of its answer.
     pub(crate) fn run_callback(&self, callback: Callback) -> ApiResult<Vec<u8>> {
+        let max_bytes = match callback {
+            Callback::ReadFile { .. } => MAX_PROOF_FILE_BYTES,
+            _ => MAX_PAYLOAD_BYTES,
+        };
         let mut reader = self.reader.lock();
         self.send_reply(&Reply::Callback(callback), &[])?;
         let answer = read_message(&mut *reader, MAX_COMMAND_FRAME_BYTES).and_then(
             |result: CallbackResult| {
-                Ok((read_payload(&mut *reader, result.byte_count)?, result.error))
+                Ok((
+                    read_payload(&mut *reader, result.byte_count, max_bytes)?,
+                    result.error,
+                ))
             },
         );
         // After a malformed answer, the start of the next message is unknown.

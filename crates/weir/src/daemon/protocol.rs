@@ -19,6 +19,8 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The most raw bytes after one message, which bounds the memory of `cat` and `git import`.
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// The most bytes of a file that a client returns. Each sandboxed tree adds about 2 KB to its host's mount table.
+pub(crate) const MAX_PROOF_FILE_BYTES: usize = 32 << 20;
 /// The operation that returns a [`DaemonStatus`].
 pub(crate) const STATUS_OPERATION: &str = "daemon_status";
 /// The operation that makes the daemon exit.
@@ -148,10 +150,14 @@ pub(crate) fn read_message<T: DeserializeOwned>(
 }
 
 /// Reads the raw bytes that follow a message.
-pub(crate) fn read_payload(reader: &mut impl Read, byte_count: usize) -> io::Result<Vec<u8>> {
-    if byte_count > MAX_PAYLOAD_BYTES {
+pub(crate) fn read_payload(
+    reader: &mut impl Read,
+    byte_count: usize,
+    max_bytes: usize,
+) -> io::Result<Vec<u8>> {
+    if byte_count > max_bytes {
         return Err(build_malformed_error(format!(
-            "byte_count {byte_count} exceeds {MAX_PAYLOAD_BYTES}"
+            "byte_count {byte_count} exceeds {max_bytes}"
         )));
     }
     let mut payload = vec![0; byte_count];
@@ -195,7 +201,7 @@ mod tests {
             io::ErrorKind::UnexpectedEof
         );
         assert_eq!(read_error(&[b' '; 17]), io::ErrorKind::FileTooLarge);
-        let error = read_payload(&mut io::empty(), usize::MAX).unwrap_err();
+        let error = read_payload(&mut io::empty(), usize::MAX, MAX_PAYLOAD_BYTES).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 }

@@ -104,7 +104,7 @@ impl RequestHandler {
             let limit_context = |timeout| context.restart(Some(timeout));
             match self.pause_commands(&mut staged, pause_limit, context, limit_context) {
                 Err(error) if error.code == ErrorCode::Timeout && pause_limit < MAX_PAUSE_LIMIT => {
-                    tracing::debug!(%error, ?pause_limit, "the store is not replaced yet");
+                    tracing::info!(%error, ?pause_limit, "the store is not replaced yet");
                     // A client can keep its command running, and must not cause longer or more pauses with that.
                     let deadline = Instant::now() + OLD_COMMAND_TIMEOUT;
                     loop {

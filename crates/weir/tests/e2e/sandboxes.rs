@@ -251,6 +251,19 @@ fn sandbox_without_sockets_writes_nothing_through_a_read_only_leaf() {
 }
 
 #[test]
+fn sandbox_without_sockets_may_have_a_large_mount_table() {
+    let Some(shared) = SharedLeaf::create() else {
+        return;
+    };
+    // Each recursive bind doubles the mounts, to 512 with a path of 3,000 bytes.
+    let setup = "path=$(printf '%0249d/' $(seq 12)) && mkdir -p $path && mount -t tmpfs none $path
+        for index in $(seq 9); do mkdir $path$index; mount --rbind $path $path$index; done
+        test $(wc -c < /proc/self/mountinfo) -gt 1500000";
+    let command = deny_sockets(Command::new("env"));
+    (shared.run_in_namespace(command, setup, "-C first commit -m Add")).expect_success();
+}
+
+#[test]
 fn leaf_reaches_its_hubs_through_the_proxy_of_the_environment() {
     let cluster = Cluster::start(2);
     let config = fs::read_to_string(cluster.get_client_config()).unwrap();

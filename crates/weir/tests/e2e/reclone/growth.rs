@@ -1,6 +1,7 @@
 //! `reclone_after`, under sandboxes with their own tokens.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -231,4 +232,40 @@ fn a_commit_that_waits_for_the_hubs_across_a_replacement_lands_once() {
         collect_field(&log["manifests"], "id"),
         [get_string(&result, "id"), base_id]
     );
+}
+
+#[test]
+fn a_client_that_reads_no_output_causes_one_pause() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    host.remote
+        .write_file("large", generate_bytes("large", BLOB_BYTES));
+    let id = host.remote.commit_and_push("Large");
+    host.leaf.run_json(&["wait", &id]);
+    let [reader, other] = ["reader", "other"].map(|name| host.add_sandbox(name));
+    set_growth_limit(&host.leaf, "1 MB");
+    let mut command = reader.build_command(&format!("weir cat {id} large"));
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = child.stdout.take().unwrap();
+    output.read_exact(&mut [0]).unwrap();
+
+    grow_store(&other, 0);
+    wait_until("the copy has begun", || {
+        host.leaf.directory.join(".weir/reclone/store").exists()
+    });
+    // Without the rule, there is an attempt twice a second.
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(count_replacements(&host.leaf), 0);
+    let log = host.leaf.read_file(".weir/daemon.log");
+    assert!(
+        log.matches("another command is still using").count() <= 1,
+        "{log}"
+    );
+    let rest_bytes = std::io::copy(&mut output, &mut std::io::sink()).unwrap();
+    assert_eq!(rest_bytes + 1, BLOB_BYTES as u64);
+    assert!(child.wait().unwrap().success());
+    wait_until("the store is replaced", || {
+        count_replacements(&host.leaf) > 0
+    });
 }
