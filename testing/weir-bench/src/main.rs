@@ -26,6 +26,7 @@ mod statistics;
 mod store_scale;
 mod supervisor;
 mod tip_log;
+mod tokens;
 mod usage;
 mod wire_bytes;
 mod working_loop;
@@ -106,6 +107,8 @@ enum Benchmark {
     StoreScale(store_scale::Arguments),
     /// Measure the commit latency of the tip log alone
     TipLog(tip_log::Arguments),
+    /// Time issuing tokens and pushing with them, and measure a hub through a million
+    Tokens(tokens::Arguments),
     /// Count the bytes that a commit sends
     WireBytes(wire_bytes::Arguments),
     /// Time one agent's commands
@@ -165,6 +168,7 @@ fn main() -> Result<()> {
         Benchmark::Http(arguments) => http::run(arguments),
         Benchmark::StoreScale(arguments) => store_scale::run(arguments),
         Benchmark::TipLog(arguments) => tip_log::run(&arguments),
+        Benchmark::Tokens(arguments) => tokens::run(arguments),
         Benchmark::WireBytes(arguments) => wire_bytes::run(arguments),
         Benchmark::WorkingLoop(arguments) => working_loop::run(arguments),
         Benchmark::WriteTree { directory, tree } => {
