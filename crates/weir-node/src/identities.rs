@@ -31,7 +31,7 @@ const REMOVED_IDENTITY: Identity = Identity(u32::MAX);
 /// An identity with its token.
 pub(crate) struct Binding {
     identity: Identity,
-    pub token: String,
+    pub token: RwLock<String>,
     /// The number may belong to another token afterwards.
     is_removed: RwLock<bool>,
 }
@@ -40,7 +40,7 @@ impl Binding {
     pub(crate) fn new(identity: Identity, token: String) -> Arc<Self> {
         Arc::new(Self {
             identity,
-            token,
+            token: token.into(),
             is_removed: RwLock::new(false),
         })
     }
@@ -128,6 +128,27 @@ impl LeafHandle {
         }
         let binding = Binding::new(identity, token.to_owned());
         Ok(self.bind(bindings.entry(identity).insert_entry(binding).get()))
+    }
+
+    /// Durably replaces the token of this handle's identity, and returns the previous one.
+    pub fn replace_token(&self, token: &str) -> Result<String, NodeError> {
+        let binding = self.binding.as_ref().expect("it is not the leaf's own");
+        let _bindings = self.inner.bindings.lock();
+        if *binding.is_removed.read() {
+            return Err(NodeError::InvalidArgument(
+                "the tree has been removed".to_owned(),
+            ));
+        }
+        write_private_file(
+            &self.get_token_path(binding.identity),
+            format!("{token}\n").as_bytes(),
+        )?;
+        let previous_token = std::mem::replace(&mut *binding.token.write(), token.to_owned());
+        let request = Request::ReplaceToken {
+            token: token.to_owned(),
+        };
+        self.begin_request(request).wait(FLUSH_TIMEOUT)?;
+        Ok(previous_token)
     }
 
     /// Deletes this handle's identity and its token. Fails with a retryable error while it has unacknowledged writes.

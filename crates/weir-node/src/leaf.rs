@@ -224,16 +224,18 @@ impl LeafHandle {
         let mut config = self.inner.config.clone();
         config.hubs = self.inner.driver.get_learned_hubs().unwrap_or(config.hubs);
         if let Some(binding) = &self.binding {
-            config.token.clone_from(&binding.token);
+            config.token.clone_from(&binding.token.read());
         }
         config
     }
 
     /// Returns this identity's token as its secret describes it, if it has limits.
     pub fn find_confined_token(&self) -> Option<Token> {
-        let secret =
-            (self.binding.as_ref()).map_or(&self.inner.config.token, |binding| &binding.token);
-        Token::read_claims(secret).filter(|token| !token.limits.is_empty())
+        let token = match &self.binding {
+            Some(binding) => Token::read_claims(&binding.token.read()),
+            None => Token::read_claims(&self.inner.config.token),
+        };
+        token.filter(|token| !token.limits.is_empty())
     }
 
     /// Fails if `records` have a new manifest that no hub would take under this identity's token (P5).

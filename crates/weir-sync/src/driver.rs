@@ -242,6 +242,8 @@ pub enum Request {
     /// Leaf: replies [`Response::Done`] once the removal of `identity` is durable. Fails with a retryable error while
     /// it has unacknowledged writes.
     RemoveIdentity { identity: Identity },
+    /// Leaf: makes the request's identity connect with `token` from now on, and replies [`Response::Done`].
+    ReplaceToken { token: String },
     /// Leaf: connects the request's identity, and replies [`Response::Done`] once a hub has accepted its token. Fails
     /// if the hubs refuse that, or none is available. Cancelling it does not end the attempt.
     Connect,

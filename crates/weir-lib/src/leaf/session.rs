@@ -216,7 +216,8 @@ impl<'a> Session<'a> {
         }
         // git must not fail for as long as the hubs take. With a daemon, the push has begun.
         self.update_git_directory(context);
-        self.leaf.push_manifest(id, context)
+        (self.leaf.push_manifest(id, context))
+            .or_else(|error| self.push_past_refusal(id, error, context))
     }
 
     /// Returns the hub `hub_name`, or else this leaf.

@@ -72,4 +72,5 @@ register_operations! {
     worktree::AddWorktreeRequest,
     worktree::ListWorktreesRequest,
     worktree::RemoveWorktreeRequest,
+    worktree::SetWorktreeTokenRequest,
 }

@@ -1,6 +1,7 @@
 //! `worktree add`, `list` and `remove`.
 
 mod sandboxed;
+mod token_replacement;
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -12,6 +13,7 @@ use weir_os::files::allow_absence;
 use weir_worktree::mount::{check_mounting_is_permitted, unmount_deleted_tree};
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed};
 
+pub use self::token_replacement::{SetWorktreeTokenRequest, SetWorktreeTokenResult};
 use super::branch::find_start_revision;
 use super::checkout::update_tree;
 use super::new_directory::NewDirectory;
@@ -336,11 +338,7 @@ fn remove_worktree(
     leaf: &Leaf,
     context: &Context,
 ) -> ApiResult<RemoveWorktreeResult> {
-    // The mount of a killed server cannot be resolved.
-    let mount_point = (directory.parent().zip(directory.file_name()))
-        .and_then(|(parent, name)| Some(parent.canonicalize().ok()?.join(name)));
-    let paths = mount_point.into_iter().chain(directory.canonicalize().ok());
-    if let Some(tree) = paths.filter_map(|path| leaf.sandboxes.find(&path)).next() {
+    if let Some(tree) = sandboxed::find_tree(directory, leaf) {
         return sandboxed::remove_tree(tree, force, leaf, context);
     }
     let root = allow_absence(directory.canonicalize())

@@ -140,6 +140,24 @@ impl Identities {
         Ok(())
     }
 
+    /// Closes the connections of `identity`, whose next ones use `token`. Its requests and writes are sent again there.
+    pub(super) fn replace_token(
+        &mut self,
+        replica: &mut Replica,
+        branches: &mut BranchClient,
+        identity: Identity,
+        token: String,
+    ) {
+        self.disconnect(replica, identity);
+        branches.reset_hub(identity);
+        let entry = self
+            .entries
+            .get_mut(&identity)
+            .expect("its use is recorded");
+        (entry.token, entry.refusal, entry.refusal_count) = (token, None, 0);
+        entry.publish_status(replica, identity);
+    }
+
     /// Records a use of `identity`, and fails if there is none.
     pub(super) fn record_use(&mut self, now: Time, identity: Identity) -> Result<(), SyncError> {
         let entry =

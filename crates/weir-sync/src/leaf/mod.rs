@@ -352,6 +352,15 @@ impl Leaf {
                     Err(error) => self.replica.reply(request_id, Err(error)),
                 }
             }
+            (Request::ReplaceToken { token }, _) if identity != Identity::LEAF => {
+                (self.identities).replace_token(
+                    &mut self.replica,
+                    &mut self.branches,
+                    identity,
+                    token,
+                );
+                self.replica.reply(request_id, Ok(Response::Done))
+            }
             (Request::Connect, _) if identity != Identity::LEAF => {
                 (self.identities).connect(&mut self.replica, identity, request_id)
             }
@@ -470,6 +479,7 @@ impl Leaf {
             (
                 Request::Push { .. }
                 | Request::Connect
+                | Request::ReplaceToken { .. }
                 | Request::SendDeferredLandings { .. }
                 | Request::ReceiveDeferredLandings
                 | Request::FindMergeBases { .. },

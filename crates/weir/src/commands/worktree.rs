@@ -1,4 +1,4 @@
-//! `worktree add`, `list`, `remove`, `mount` and `unmount`.
+//! `worktree add`, `list`, `remove`, `set-token`, `mount` and `unmount`.
 
 mod mount;
 
@@ -8,7 +8,8 @@ use clap::Subcommand;
 use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::worktree::{
-    AddWorktreeRequest, ListWorktreesRequest, RemoveWorktreeRequest, WorktreeList,
+    AddWorktreeRequest, ListWorktreesRequest, RemoveWorktreeRequest, SetWorktreeTokenRequest,
+    WorktreeList,
 };
 use weir_lib::text::{escape_text, format_count};
 
@@ -48,6 +49,15 @@ pub(crate) enum WorktreeCommand {
         #[arg(long, short)]
         force: bool,
     },
+    /// Replace the token of a tree that has its own, as before it expires; its unpushed commits use the new one
+    SetToken {
+        /// The working tree's directory
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// The file with the new token; `-` is stdin
+        #[arg(long, value_name = "FILE")]
+        token_file: PathBuf,
+    },
     /// Mount the current tree again, as after a reboot; any command that uses its files does so too
     Mount {
         /// Serve the mount in this process
@@ -84,6 +94,18 @@ pub(crate) fn run_worktree(
             context.print_output(&client.run(&request)?, |result| {
                 let files = format_count(result.changed_file_count, "file");
                 format!("Created {} with {files}.", result.directory.display())
+            })
+        }
+        WorktreeCommand::SetToken {
+            directory,
+            token_file,
+        } => {
+            let request = SetWorktreeTokenRequest {
+                directory: directory.into(),
+                token_file: token_file.into(),
+            };
+            context.print_output(&client.run(&request)?, |result| {
+                format!("Replaced the token of {}.", result.directory.display())
             })
         }
         WorktreeCommand::Mount { foreground } => mount::run_mount(foreground, context),

@@ -12,6 +12,7 @@ use weir_lib::operations::scope::WidenScopeRequest;
 use weir_lib::operations::store::StoreRequest;
 use weir_lib::operations::worktree::{
     AddWorktreeRequest, InitializeGitRequest, ListWorktreesRequest, RemoveWorktreeRequest,
+    SetWorktreeTokenRequest,
 };
 use weir_lib::{
     ApiError, ApiResult, CallerView, ConfinedThread, ErrorCode, PathContext, SandboxedTree,
@@ -27,7 +28,7 @@ use super::protocol::{Request, STOP_OPERATION};
 pub(crate) const ACKNOWLEDGE_OPERATION: &str = "acknowledge_outcome";
 
 /// The operations that concern the whole leaf.
-const LEAF_OPERATIONS: [&str; 10] = [
+const LEAF_OPERATIONS: [&str; 11] = [
     STOP_OPERATION,
     RECLONE_OPERATION,
     WidenScopeRequest::NAME,
@@ -38,6 +39,7 @@ const LEAF_OPERATIONS: [&str; 10] = [
     AddWorktreeRequest::NAME,
     ListWorktreesRequest::NAME,
     RemoveWorktreeRequest::NAME,
+    SetWorktreeTokenRequest::NAME,
 ];
 
 /// The parameters of [`ACKNOWLEDGE_OPERATION`].

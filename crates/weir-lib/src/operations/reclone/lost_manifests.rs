@@ -39,6 +39,9 @@ pub(super) fn push_lost_manifests(
                 if visited.is_empty() {
                     require_write_token(&session, context)?;
                 }
+                if session.authorize_commit(&info.branch).is_err() {
+                    return Err(create_token_error());
+                }
                 let reference = Reference::manifest(info.id);
                 copy_artifact(reference, old_store, &session, &mut visited)?;
             }
@@ -56,13 +59,18 @@ pub(super) fn create_lag_error() -> ApiError {
     ApiError::new(ErrorCode::Unavailable, message)
 }
 
+/// Returns the error for a manifest that the hubs lack, and that the leaf's token may not push.
+fn create_token_error() -> ApiError {
+    create_lag_error().with_hint(
+        "run the command again; if the hubs were restored from a backup, first push the lost \
+         commits from the leaves that made them, or reclone a full leaf that has a write token without limits",
+    )
+}
+
 fn require_write_token(session: &Session, context: &Context) -> ApiResult<()> {
     // Only a write token may read the membership.
     match ask_hubs(session, context, HUB_TIMEOUT, HubClient::get_membership) {
-        Err(error) if error.code == ErrorCode::Forbidden => Err(create_lag_error().with_hint(
-            "run the command again; if the hubs were restored from a backup, first push the lost \
-             commits from the leaves that made them, or reclone a full leaf that has a write token",
-        )),
+        Err(error) if error.code == ErrorCode::Forbidden => Err(create_token_error()),
         result => result.map(drop),
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::Id;
-use weir_node::{Connectivity, LEAF_DIRECTORY, NodeError};
+use weir_node::{Connectivity, LEAF_DIRECTORY, NodeError, PendingRequest};
 use weir_os::confinement::check_confinement_is_supported;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_sync::Request;
@@ -53,6 +53,10 @@ pub(super) fn check_request(
         ApiError::new(ErrorCode::Forbidden, message)
             .with_hint("add `landlock` to the kernel's `lsm=` parameter")
     })?;
+    read_token_file(token_path, context)
+}
+
+pub(super) fn read_token_file(token_path: &Path, context: &Context) -> ApiResult<String> {
     let mut content = Vec::new();
     let input = context.open_input(token_path)?;
     (input.take(MAX_TOKEN_FILE_BYTES as u64 + 1))
@@ -92,7 +96,7 @@ pub(super) fn add_tree(
         .sandboxes
         .create(host, (&directory, owner), token, |tree| {
             // The handshake overlaps the work below, and spares the first push its own.
-            let mut token_check = tree.get_node().begin_request(Request::Connect);
+            let token_check = tree.get_node().begin_request(Request::Connect);
             create_files(tree, request, host, context)?;
             host.trees.start_content_service()?;
             tree.mount_private_view()?;
@@ -110,20 +114,32 @@ pub(super) fn add_tree(
                 }
                 Ok(file_count)
             })?;
-            match token_check.wait(TOKEN_CHECK_TIMEOUT) {
-                Err(NodeError::Refused(error)) if !error.code.is_retryable() => {
-                    Err(ApiError::from(error)
-                        .with_context("the hubs refuse the token of `--token-file`")
-                        .with_hint("`weir token list` shows the tokens that are valid"))
-                }
-                _ => Ok(file_count),
-            }
+            check_token_verdict(token_check).map(|()| file_count)
         })?;
     Ok(AddWorktreeResult {
         directory: directory.into(),
         id,
         changed_file_count: file_count,
     })
+}
+
+/// Fails if the hubs soon answer `request`, a [`Request::Connect`], by refusing the token.
+pub(super) fn check_token_verdict(mut request: PendingRequest) -> ApiResult<()> {
+    match request.wait(TOKEN_CHECK_TIMEOUT) {
+        Err(NodeError::Refused(error)) if !error.code.is_retryable() => Err(ApiError::from(error)
+            .with_context("the hubs refuse the token of `--token-file`")
+            .with_hint("`weir token list` shows the tokens that are valid")),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the tree with its own token whose root is `directory`.
+pub(super) fn find_tree(directory: &Path, host: &Leaf) -> Option<Arc<SandboxedTree>> {
+    // The mount of a killed server cannot be resolved.
+    let mount_point = (directory.parent().zip(directory.file_name()))
+        .and_then(|(parent, name)| Some(parent.canonicalize().ok()?.join(name)));
+    let mut paths = mount_point.into_iter().chain(directory.canonicalize().ok());
+    paths.find_map(|path| host.sandboxes.find(&path))
 }
 
 /// Returns the canonical form of `directory`, which must be absent or empty.

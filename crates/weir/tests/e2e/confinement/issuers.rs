@@ -7,8 +7,9 @@ use weir_node::{ClientConfig, NodeError, get_unix_time};
 use weir_protocol::{ErrorCode, Issuer, Limits, Token};
 
 use super::Fixture;
+use crate::identities::support::Host;
 use crate::support::hubs::block_on;
-use crate::support::{get_string, wait_until};
+use crate::support::{CommandExt, get_string, wait_until};
 
 impl Fixture {
     fn load_issuer(&self) -> Issuer {
@@ -247,7 +248,6 @@ fn commits_outlive_their_expired_token_and_leave_under_the_next() {
     });
     agent.run_json(&["daemon", "stop"]);
     let run_with = |secret: &str, arguments: &[&str]| {
-        use crate::support::CommandExt;
         agent
             .build_command(&["--json"])
             .args(arguments)
@@ -268,15 +268,60 @@ fn commits_outlive_their_expired_token_and_leave_under_the_next() {
         get_string(&error, "message").contains("has expired"),
         "{error}"
     );
-    let error = run_with(
-        &fixture.issue_token("other", &["--branch", "other/*"]),
-        &["push"],
-    )
-    .expect_error(1, "forbidden");
+    let other = fixture.issue_token("other", &["--branch", "other/*"]);
+    let error = run_with(&other, &["push"]).expect_error(1, "forbidden");
     assert!(
         get_string(&error, "message").contains("agent/task"),
         "{error}"
     );
+    // That commit delays none that the other token may make.
+    run_with(&other, &["checkout", "main"]).expect_json();
+    agent.write_file("other", "text");
+    run_with(
+        &other,
+        &["commit", "-m", "Other", "--branch", "other/task", "--land"],
+    )
+    .expect_json();
     agent.run_json(&["push"]);
     fixture.owner.run_json(&["wait", &id]);
+}
+
+#[test]
+fn a_tree_gets_a_new_token_and_pushes_what_its_last_one_could_not() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox_with("first", &["--read-only"], None);
+    let id = sandbox.commit_file("file", "text", "--branch agent/task");
+    host.revoke_token("first");
+    wait_until("the tree knows of the revocation", || {
+        sandbox.try_json("status").exit_status != Some(0)
+    });
+    sandbox.try_json("push").expect_error(1, "unauthenticated");
+    let set_token = |path: &str| {
+        let directory = sandbox.directory.to_str().unwrap();
+        host.leaf
+            .try_json(&["worktree", "set-token", directory, "--token-file", path])
+    };
+    let error = set_token(&host.create_token("narrow", &["--branch", "other/*"]))
+        .expect_error(1, "forbidden");
+    assert!(
+        get_string(&error, "message").contains("agent/task"),
+        "{error}"
+    );
+    set_token(&host.create_token("second", &["--branch", "agent/*", "--branch", "next"]))
+        .expect_json();
+    assert_eq!(host.find_pusher(&id), "second");
+
+    let revoked_path = host.create_token("revoked", &[]);
+    host.revoke_token("revoked");
+    set_token(&revoked_path).expect_error(1, "unauthenticated");
+    for content in ["before", "after"] {
+        let id = sandbox.commit_file("file", content, "--branch next --push");
+        assert_eq!(host.find_pusher(&id), "second");
+        sandbox
+            .try_json("checkout --new-branch other")
+            .expect_error(1, "forbidden");
+        host.leaf.kill_daemon();
+        host.leaf.run_json(&["daemon", "start"]);
+    }
+    assert_eq!(host.count_stored_tokens(), 1);
 }

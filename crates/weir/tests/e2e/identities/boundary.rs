@@ -92,6 +92,10 @@ fn requests_for_the_leaf_or_another_tree_are_refused() {
         ("worktree list", "list_worktrees"),
         ("worktree add /tmp/new", "add_worktree"),
         ("worktree remove --force .", "remove_worktree"),
+        (
+            "worktree set-token . --token-file README",
+            "set_worktree_token",
+        ),
         ("worktree unmount", "worktree"),
         ("git init", "initialize_git"),
         ("git export /tmp/new", "store"),
