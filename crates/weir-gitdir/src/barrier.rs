@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use weir_os::files::{allow_absence, sync_directory};
 
-use crate::files::{Files, PRIVATE_DIRECTORY, StagedFile, delete_file, link_or_copy_file};
+use crate::files::{
+    Files, PRIVATE_DIRECTORY, StagedFile, close_in_background, delete_file, link_or_copy_file,
+};
 use crate::input::open_regular_file;
 use crate::{Error, Result};
 
@@ -197,7 +199,9 @@ impl Barrier {
         }
         // The two small saved files stay, for a power loss that brings the placeholders back.
         delete_file(&GuardedFile::Index.get_saved_path(files))?;
-        delete_file(&files.join(DISCARDED_INDEX_FILE))
+        let discarded_path = files.join(DISCARDED_INDEX_FILE);
+        let discarded_file = open_regular_file(&discarded_path);
+        delete_file(&discarded_path).map(|()| close_in_background(discarded_file))
     }
 
     /// Waits until no git command can put an index of the old position in place. One that takes the lock later finds

@@ -37,6 +37,9 @@ pub(crate) fn list_conflict_stages<'a>(
     objects: &mut ObjectCache<'_>,
 ) -> Result<Vec<Replacement<'a>>> {
     let mut stages = Vec::new();
+    if target.conflicted_paths.is_empty() {
+        return Ok(stages);
+    }
     let mut trees: [Tree; 3] = Default::default();
     for (tree, id) in trees.iter_mut().zip(find_sides(target)) {
         *tree = target.history.load_tree(id)?;
@@ -69,17 +72,13 @@ pub(crate) fn list_conflict_stages<'a>(
                 _ => {}
             }
         }
-        objects.write_blobs(
-            target.history,
-            files.iter().flatten().map(|file| file.content),
-        )?;
-        let mut git_files = files.map(|file| Some(GitFile::from_state(file?, objects)));
+        let mut git_files = GitFile::write_files(files.into_iter(), target.history, objects)?;
         // The side that brought this file is unknown, or is a third parent.
         if let Some(merged) = merged_file
             && !files[1..].contains(&Some(merged))
         {
             for file in git_files[1..].iter_mut().filter(|file| file.is_none()) {
-                *file = Some(write_merged_file(merged, target, objects)?);
+                *file = write_merged_file(merged, target, objects)?;
             }
         }
         for (stage, file) in STAGES.into_iter().zip(git_files) {
@@ -99,15 +98,15 @@ fn write_merged_file(
     merged: FileState,
     target: &Target<'_>,
     objects: &mut ObjectCache<'_>,
-) -> Result<GitFile> {
+) -> Result<Option<GitFile>> {
     if let Err(HistoryError::Missing(_)) = target.history.compute_content_length(merged.content) {
-        return Ok(GitFile {
+        let id = objects.write_object(gix_object::Kind::Blob, UNKNOWN_SIDE_CONTENT)?;
+        return Ok(Some(GitFile {
             mode: Mode::FILE,
-            id: objects.write_object(gix_object::Kind::Blob, UNKNOWN_SIDE_CONTENT)?,
-        });
+            id,
+        }));
     }
-    objects.write_blobs(target.history, [merged.content].into_iter())?;
-    Ok(GitFile::from_state(merged, objects))
+    Ok(GitFile::write_files([Some(merged)].into_iter(), target.history, objects)?[0])
 }
 
 fn find_renamed_file(tree: &Tree, path: &[u8], renames: &[Rename]) -> Option<FileState> {

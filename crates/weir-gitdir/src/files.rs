@@ -18,6 +18,8 @@ pub(crate) struct Files {
     pub path: PathBuf,
     /// In a sandbox's tree, an object directory that only the daemon can write. It has the links to the shared packs.
     pub alternate_path: Option<PathBuf>,
+    /// Starts the name of each temporary file. Threads that write at once need different ones.
+    pub temporary_prefix: &'static str,
     mode: u32,
 }
 
@@ -40,6 +42,7 @@ impl Files {
         Ok(Self {
             path: path.to_owned(),
             alternate_path: None,
+            temporary_prefix: "new",
             mode: fs::metadata(path)?.mode(),
         })
     }
@@ -68,7 +71,10 @@ impl Files {
 
     /// Creates a file with a new inode. Each `label` has one path, so a crash leaks nothing.
     pub(crate) fn create_temporary_file(&self, label: &str) -> io::Result<(File, PathBuf)> {
-        let path = self.join(format!("{PRIVATE_DIRECTORY}/new-{label}"));
+        let path = self.join(format!(
+            "{PRIVATE_DIRECTORY}/{}-{label}",
+            self.temporary_prefix
+        ));
         delete_file(&path)?;
         let file = File::create_new(&path)?;
         file.set_permissions(Permissions::from_mode(self.mode & 0o666))?;
@@ -114,6 +120,11 @@ pub(crate) fn delete_file(path: &Path) -> io::Result<()> {
         Err(error) if error.kind() != ErrorKind::IsADirectory => Err(error),
         _ => Ok(()),
     }
+}
+
+/// Closes `files` on another thread, if one can be started. The last close of a deleted file frees its pages and blocks.
+pub(crate) fn close_in_background(files: impl Send + 'static) {
+    let _ = std::thread::Builder::new().spawn(move || drop(files));
 }
 
 /// Makes `destination` a hard link to `source`, or a durable copy with its mtime where no link is possible.

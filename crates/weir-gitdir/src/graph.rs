@@ -28,13 +28,13 @@ pub(crate) struct CommitGraph<'a> {
 }
 
 impl<'a> CommitGraph<'a> {
-    pub(crate) fn open(files: &Files, record: &'a Record) -> io::Result<Self> {
-        Ok(Self {
+    pub(crate) fn open(files: &Files, record: &'a Record) -> Self {
+        Self {
             files: files.clone(),
             database: RefCell::default(),
             records: record.index_commits(),
             grafts: record.grafts.iter().map(|&ids| ids.into()).collect(),
-        })
+        }
     }
 
     fn get_database(&self) -> io::Result<RefMut<'_, ObjectDatabase>> {

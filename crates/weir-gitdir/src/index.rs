@@ -255,6 +255,21 @@ impl Index {
         (index < self.get_entry_count()).then(|| self.get_entry(index).get_path())
     }
 
+    /// Whether the entry `index` has no stage, the path `prefix` + `name`, and `file`.
+    pub(crate) fn has_entry(
+        &self,
+        index: usize,
+        [prefix, name]: [&[u8]; 2],
+        file: GitFile,
+    ) -> bool {
+        let entry = (index < self.get_entry_count()).then(|| self.get_entry(index));
+        entry.is_some_and(|entry| {
+            entry.get_file() == file
+                && !entry.get_flags().intersects(Flags::STAGE_MASK)
+                && entry.get_path().strip_prefix(prefix) == Some(name)
+        })
+    }
+
     /// Iterates over the entries that have flags, a stage, or no stat data.
     pub(crate) fn iterate_irregular_entries(&self) -> impl Iterator<Item = Entry<'_>> {
         self.irregular_indexes
@@ -399,8 +414,8 @@ impl Index {
         content
     }
 
-    /// Writes the result of [`Self::splice`] to the empty `file`. Other threads hash and write the entries while this one
-    /// runs `build_extensions`.
+    /// Writes the result of [`Self::splice`] to the empty `file`. Another thread hashes the entries while this one writes
+    /// them and runs `build_extensions`.
     ///
     /// The checksum keeps a concurrent `git status` from putting back the index that it read earlier.
     pub(crate) fn write_to(
@@ -408,9 +423,8 @@ impl Index {
         file: &File,
         build_extensions: impl FnOnce() -> Result<Vec<Extension>>,
     ) -> Result<()> {
-        let write_entries = || file.write_all_at(&self.content, 0);
         let ((extensions, result), hasher) = run_concurrently(
-            || run_concurrently(build_extensions, write_entries),
+            || (build_extensions(), file.write_all_at(&self.content, 0)),
             || Sha1::new_with_prefix(&*self.content),
         );
         result?;

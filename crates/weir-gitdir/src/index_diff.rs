@@ -3,17 +3,17 @@
 
 use std::io::{self, Write};
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use bstr::ByteSlice;
 use gix_hash::ObjectId;
-use gix_index::entry::{Flags, Mode};
+use gix_index::entry::Mode;
 
 use crate::HASH_KIND;
 use crate::graph::CommitGraph;
 use crate::index::Index;
 use crate::input::charge_memory;
-use crate::tree::{GitFile, check_directory_depth, parse_tree};
+use crate::tree::{GitFile, TreeEntry, check_directory_depth, parse_tree};
 
 pub(crate) const TREE_EXTENSION: [u8; 4] = *b"TREE";
 
@@ -98,7 +98,7 @@ pub(crate) fn list_cached_tree_ids(index: &Index) -> io::Result<Vec<ObjectId>> {
     ))
 }
 
-type TreeReader<'a> = dyn FnMut(ObjectId) -> io::Result<Rc<Vec<u8>>> + 'a;
+type TreeReader<'a> = dyn FnMut(ObjectId) -> io::Result<Arc<Vec<u8>>> + 'a;
 
 struct Walker<'a, 'b> {
     diff: IndexDiff<'a>,
@@ -152,7 +152,13 @@ impl Walker<'_, '_> {
         let object = (self.read_tree)(id)?;
         let entries = parse_tree(&object)?;
         charge_memory((entries.len() * (prefix_length + size_of::<GitFile>())) as u64)?;
-        for (name, file) in entries {
+        for TreeEntry { name, file, .. } in entries {
+            // Most entries stay.
+            if file.mode != Mode::DIR && index.has_entry(self.next_index, [&self.path, name], file)
+            {
+                (self.next_index, file_count) = (self.next_index + 1, file_count + 1);
+                continue;
+            }
             self.path.extend(name);
             if file.mode == Mode::DIR {
                 self.path.push(b'/');
@@ -179,14 +185,8 @@ impl Walker<'_, '_> {
 
     fn compare_file(&mut self, file: GitFile) {
         let index = self.diff.index;
-        if index.find_path(self.next_index) != Some(&self.path) {
-            self.list_extra_entries(|path, current| path < current);
-        }
-        if index.find_path(self.next_index) == Some(&self.path)
-            && let entry = index.get_entry(self.next_index)
-            && entry.get_file() == file
-            && !entry.get_flags().intersects(Flags::STAGE_MASK)
-        {
+        self.list_extra_entries(|path, current| path < current);
+        if index.has_entry(self.next_index, [&self.path, b""], file) {
             self.next_index += 1;
         } else {
             self.next_index = index.find_entries_from(self.next_index, &self.path).end;
@@ -211,7 +211,7 @@ impl<'a> IndexDiff<'a> {
     pub(crate) fn compute(
         index: &'a Index,
         tree_id: ObjectId,
-        mut read_tree: impl FnMut(ObjectId) -> io::Result<Rc<Vec<u8>>>,
+        mut read_tree: impl FnMut(ObjectId) -> io::Result<Arc<Vec<u8>>>,
     ) -> io::Result<Self> {
         let cached_data = index.get_extension(&TREE_EXTENSION).unwrap_or_default();
         let cached_trees = load_cached_trees(cached_data)?;
@@ -243,8 +243,8 @@ impl<'a> IndexDiff<'a> {
             return Ok(Self::create_empty(index));
         }
         Self::compute(index, tree_id, |id| match id.is_empty_tree() {
-            true => Ok(Rc::default()),
-            false => graph.require_object(id).map(Rc::new),
+            true => Ok(Arc::default()),
+            false => graph.require_object(id).map(Arc::new),
         })
     }
 
@@ -288,6 +288,7 @@ impl<'a> IndexDiff<'a> {
 
 #[cfg(test)]
 mod tests {
+    use gix_index::entry::Flags;
     use rand::{Rng, SeedableRng};
 
     use super::*;
@@ -301,11 +302,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (files, record) = (Files::open(directory.path()).unwrap(), Record::default());
         files.create_directory("objects").unwrap();
-        let graph = CommitGraph::open(&files, &record).unwrap();
+        let graph = CommitGraph::open(&files, &record);
         let [root_id, child_id, blob_id] = [1, 2, 3].map(|byte| ObjectId::from([byte; 20]));
         let child = [&b"100644 x\0"[..], blob_id.as_slice()].concat();
         let root = [&b"40000 a\0"[..], child_id.as_slice(), &child].concat();
-        let read_tree = |id| Ok(Rc::new(if id == root_id { &root } else { &child }.clone()));
+        let read_tree = |id| Ok(Arc::new(if id == root_id { &root } else { &child }.clone()));
         let replacements = [&b"a/x"[..], b"a/y", b"x"].map(|path| Replacement {
             path,
             file: Some(GitFile {
@@ -321,7 +322,7 @@ mod tests {
             .unwrap();
         let diff = IndexDiff::compute(&index, root_id, read_tree).unwrap();
         assert_eq!(diff.differences.len(), 1);
-        let cyclic_result = IndexDiff::compute(&index, root_id, |_| Ok(Rc::new(root.clone())));
+        let cyclic_result = IndexDiff::compute(&index, root_id, |_| Ok(Arc::new(root.clone())));
         assert!(cyclic_result.is_err());
 
         let path = files.join("index");

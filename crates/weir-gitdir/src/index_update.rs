@@ -8,25 +8,30 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use foldhash::HashMap;
+use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
 use rustix::fs::{AtFlags, statat};
 use weir_format::path::iterate_ancestors;
-use weir_format::validate_path;
-use weir_history::HistoryError;
+use weir_format::{FileState, Id, validate_path};
+use weir_history::{Change, HistoryError, Tree};
 use weir_os::threads::map_parallel;
 
+use crate::barrier::DISCARDED_INDEX_FILE;
 use crate::conflicts::list_conflict_stages;
 use crate::files::Files;
-use crate::index::{Index, Replacement};
+use crate::graph::CommitGraph;
+use crate::index::{Entry, Index, Replacement};
 use crate::index_diff::{IndexDiff, TREE_EXTENSION};
 use crate::input::open_regular_file;
 use crate::monitor::add_monitor_extensions;
 use crate::objects::{ObjectCache, choose_thread_count};
+use crate::record::Record;
 use crate::resets::hash_file;
-use crate::tree::{EditRule, GitFile, TreeBuilder};
+use crate::tree::{EditRule, TreeBuilder};
 use crate::{IndexState, Result, Scan, Target, Time};
 
-/// What an update knows of the index that it replaces.
+/// What a handle knows of the index that its next update replaces.
+#[derive(Default)]
 pub(crate) struct OldIndex {
     /// `None` if the command has not read it.
     pub index: Option<Index>,
@@ -36,125 +41,199 @@ pub(crate) struct OldIndex {
     pub rewritten_paths: BTreeSet<Vec<u8>>,
 }
 
-/// An index that has not been written.
-pub(crate) struct NewIndex {
-    index: Index,
-    tree_extension: Option<Vec<u8>>,
+/// The inputs of a new index that need no git object, so that they can be read while the trees are written.
+pub(crate) struct IndexBase {
     old_index: Index,
+    rewritten_paths: BTreeSet<Vec<u8>>,
     scan: Scan,
+    /// The files that the move has written, sorted by path.
+    changes: Vec<Change>,
+    /// The stat data of each of `changes`.
+    stats: Vec<Stat>,
 }
 
-impl NewIndex {
-    /// Writes the index to a temporary file, and returns its path. `other_work` runs meanwhile.
-    pub(crate) fn write(
-        self,
+/// What the new index has beyond the checked-out manifest, whose tree is `head_tree_id`.
+pub(crate) struct StagedFiles<'a> {
+    head_tree_id: ObjectId,
+    paths: BTreeSet<&'a [u8]>,
+    conflict_stages: Vec<Replacement<'a>>,
+}
+
+impl IndexBase {
+    /// `old_id` is the manifest that was checked out with `old`.
+    pub(crate) fn read(
         files: &Files,
         target: &Target<'_>,
-        other_work: impl FnOnce() -> Result<()>,
-    ) -> Result<PathBuf> {
+        old: OldIndex,
+        old_id: Option<Id>,
+    ) -> Result<Self> {
+        let old_index = old.index.or_else(|| {
+            let (record, path) = (Record::default(), files.join(DISCARDED_INDEX_FILE));
+            Index::load(
+                &path,
+                &CommitGraph::open(files, &record),
+                old.verifies_checksum,
+            )
+            .ok()?
+        });
+        // Without the old index, each file gets new stat data. A reclone may have dropped the old manifest.
+        let old_tree = (target.history).load_tree(old_id.filter(|_| old_index.is_some()));
+        let mut changes = old_tree.unwrap_or_default().diff(&load_head_tree(target)?);
+        changes.retain(|change| change.new.is_some());
+        let scan = (target.scan_tree)()?;
+        let files = Vec::from_iter(changes.iter().map(|change| (&*change.path, change.new)));
+        Ok(Self {
+            stats: read_stats(target, &scan, &files, |path| scan.is_unchanged(path))?,
+            old_index: old_index.map_or_else(|| Index::with_capacity(0), Ok)?,
+            rewritten_paths: old.rewritten_paths,
+            scan,
+            changes,
+        })
+    }
+
+    /// Writes the index of `trees` to a temporary file. Returns its path, and whether it has exactly the files of the
+    /// checked-out manifest. The entries that stay keep their stat data. The flags of `kept_state` stay.
+    pub(crate) fn write_index(
+        &self,
+        files: &Files,
+        target: &Target<'_>,
+        (staged, kept_state): (StagedFiles<'_>, &IndexState),
+        (trees, mut objects): (TreeBuilder<'_>, ObjectCache<'_>),
+    ) -> Result<(PathBuf, bool)> {
+        let read_tree = |id| trees.store.read_tree(id, &mut objects);
+        let diff = IndexDiff::compute(&self.old_index, trees.root_id, read_tree)?;
+        // An edit of the same size in the second of a file's stat data would go unnoticed once the index is newer.
+        let paths = (self.scan.changed_paths.iter().chain(&self.rewritten_paths))
+            .chain(kept_state.hidden_files.keys().map(|path| &path.0))
+            .map(|path| &path[..])
+            .chain(
+                self.old_index
+                    .iterate_irregular_entries()
+                    .map(Entry::get_path),
+            )
+            .chain(staged.paths.iter().copied());
+        let mut rows = Vec::from_iter(
+            diff.differences
+                .iter()
+                .map(|(path, file)| (&path[..], *file)),
+        );
+        let difference_count = rows.len();
+        rows.extend(paths.filter_map(|path| Some((path, Some(diff.find_tree_entry(path)?)))));
+        if rows.len() > difference_count {
+            rows.sort_by_key(|&(path, _)| path);
+            rows.dedup_by_key(|&mut (path, _)| path);
+        }
+        let mut replacements = Vec::from_iter(rows.into_iter().map(|(path, file)| Replacement {
+            path,
+            file,
+            flags: match file {
+                // A checkout has no directory for a submodule, which git would report as a deletion.
+                Some(file) if file.mode == Mode::COMMIT => Flags::ASSUME_VALID,
+                _ => kept_state.get_flags(path),
+            },
+            stat: Stat::default(),
+        }));
+        self.fill_stats(target, &staged.paths, &mut replacements)?;
+        if !staged.conflict_stages.is_empty() {
+            replacements.extend(staged.conflict_stages);
+            replacements.sort_by_key(|replacement| replacement.path);
+        }
+        let index = self.old_index.splice(&replacements)?;
+
+        // git must not find a tree id for staged files, since no pack has those trees.
+        let equals_head = trees.root_id == staged.head_tree_id
+            && staged.paths.is_empty()
+            && !trees.root_id.is_empty_tree();
+        let mut extensions =
+            Vec::from_iter(equals_head.then_some((TREE_EXTENSION, diff.tree_extension)));
         let (file, path) = files.create_temporary_file("index")?;
         let mut modified_time = self.scan.time;
-        self.index.write_to(&file, || {
-            let mut extensions =
-                Vec::from_iter(self.tree_extension.map(|data| (TREE_EXTENSION, data)));
-            let indexes = [&self.old_index, &self.index];
+        index.write_to(&file, || {
+            let indexes = [&self.old_index, &index];
             modified_time =
                 add_monitor_extensions(&mut extensions, files, target, &self.scan, indexes)?;
-            drop(self.old_index);
-            other_work().map(|()| extensions)
+            Ok(extensions)
         })?;
         // git trusts the stat data only of files that are older than the index.
         file.set_modified(modified_time)?;
-        Ok(path)
+        Ok((path, equals_head))
     }
 
-    /// Whether it has exactly the files of the checked-out manifest.
-    pub(crate) fn equals_head(&self) -> bool {
-        self.tree_extension.is_some()
+    /// Sets the stat data of the sorted `replacements`, and reads what [`Self::read`] has not.
+    fn fill_stats(
+        &self,
+        target: &Target<'_>,
+        staged_paths: &BTreeSet<&[u8]>,
+        replacements: &mut [Replacement<'_>],
+    ) -> Result<()> {
+        let mut known_rows = self.changes.iter().zip(&self.stats).peekable();
+        let mut others = Vec::new();
+        for replacement in replacements.iter_mut().filter(|row| row.file.is_some()) {
+            while known_rows
+                .next_if(|(change, _)| *change.path < *replacement.path)
+                .is_some()
+            {}
+            match known_rows.next_if(|(change, _)| change.path == replacement.path) {
+                Some((_, &stat)) if !staged_paths.contains(replacement.path) => {
+                    replacement.stat = stat
+                }
+                _ => others.push(replacement),
+            }
+        }
+        let (tree, merged_files) = (
+            load_head_tree(target)?,
+            BTreeMap::from_iter(target.merged_files.iter().copied()),
+        );
+        let find_file = |path| {
+            merged_files
+                .get(path)
+                .copied()
+                .unwrap_or_else(|| tree.find_file(path))
+        };
+        let files = Vec::from_iter(others.iter().map(|row| (row.path, find_file(row.path))));
+        let stats = read_stats(target, &self.scan, &files, |path| {
+            if !staged_paths.contains(path) {
+                return self.scan.is_unchanged(path);
+            }
+            // `git merge --abort` fails on a staged file without stat data.
+            let row = &others[others.partition_point(|row| row.path < path)];
+            validate_path(path).is_ok()
+                && hash_file(&target.tree_root.join(OsStr::from_bytes(path)))
+                    .is_ok_and(|file| file == row.file)
+        })?;
+        for (replacement, stat) in others.into_iter().zip(stats) {
+            replacement.stat = stat;
+        }
+        Ok(())
     }
 }
 
-/// Returns the index of the checked-out manifest. The entries of `old_index` that stay keep their stat data, apart from
-/// those of `rewritten_paths`.
+impl Scan {
+    fn is_unchanged(&self, path: &[u8]) -> bool {
+        self.changed_paths
+            .binary_search_by(|other| other[..].cmp(path))
+            .is_err()
+    }
+}
+
+fn load_head_tree(target: &Target<'_>) -> Result<Tree> {
+    Ok(target
+        .history
+        .load_tree(target.position.parents.first().copied())?)
+}
+
+/// Gives `trees` the files of the new index, with the added files of `kept_state`, and writes their blobs.
 ///
 /// A pending merge's result is staged with its submodules, as in git. Otherwise `git clean` and `git restore` would drop the other side's
-/// changes, and the merge commit would revert them. The added files and flags of `kept_state` stay.
-pub(crate) fn build_index(
-    target: &Target<'_>,
-    kept_state: &IndexState,
-    (old_index, rewritten_paths, scan): (Index, &BTreeSet<Vec<u8>>, Scan),
-    mut trees: TreeBuilder<'_>,
-    objects: &mut ObjectCache<'_>,
-) -> Result<NewIndex> {
-    let head_tree_id =
-        trees.write_manifest_tree(target.position.parents.first().copied(), objects)?;
-    let staged_paths = stage_files(target, kept_state, &mut trees, objects)?;
-    let diff = IndexDiff::compute(&old_index, trees.root_id, |id| {
-        trees.store.read_tree(id, objects)
-    })?;
-
-    // An edit of the same size in the second of a file's stat data would go unnoticed once the index is newer.
-    let mut paths = Vec::from_iter(scan.changed_paths.iter().map(|path| &path[..]));
-    paths.extend(
-        old_index
-            .iterate_irregular_entries()
-            .map(|entry| entry.get_path()),
-    );
-    paths.extend(kept_state.hidden_files.keys().map(|path| &*path.0));
-    paths.extend(rewritten_paths.iter().map(|path| &path[..]));
-    paths.extend(&staged_paths);
-    let mut files = Vec::from_iter(
-        diff.differences
-            .iter()
-            .map(|(path, file)| (&path[..], *file)),
-    );
-    files.extend(
-        paths
-            .into_iter()
-            .filter_map(|path| Some((path, Some(diff.find_tree_entry(path)?)))),
-    );
-    files.sort_by_key(|&(path, _)| path);
-    files.dedup_by_key(|&mut (path, _)| path);
-
-    let stats = read_stats(target, &scan, &staged_paths, &files)?;
-    let mut replacements =
-        Vec::from_iter(
-            files
-                .iter()
-                .zip(stats)
-                .map(|(&(path, file), stat)| Replacement {
-                    path,
-                    file,
-                    flags: match file {
-                        // A checkout has no directory for a submodule, which git would report as a deletion.
-                        Some(file) if file.mode == Mode::COMMIT => Flags::ASSUME_VALID,
-                        _ => kept_state.get_flags(path),
-                    },
-                    stat,
-                }),
-        );
-    if !target.conflicted_paths.is_empty() {
-        replacements.extend(list_conflict_stages(target, objects)?);
-        replacements.sort_by_key(|replacement| replacement.path);
-    }
-    // git must not find a tree id for staged files, since no pack has those trees.
-    let equals_head =
-        trees.root_id == head_tree_id && staged_paths.is_empty() && !head_tree_id.is_empty_tree();
-    Ok(NewIndex {
-        index: old_index.splice(&replacements)?,
-        tree_extension: equals_head.then_some(diff.tree_extension),
-        old_index,
-        scan,
-    })
-}
-
-/// Applies the pending merge and the added files to `trees`, and returns their paths.
+/// changes, and the merge commit would revert them.
 pub(crate) fn stage_files<'a>(
     target: &Target<'a>,
     kept_state: &'a IndexState,
     trees: &mut TreeBuilder<'_>,
     objects: &mut ObjectCache<'_>,
-) -> Result<BTreeSet<&'a [u8]>> {
+) -> Result<StagedFiles<'a>> {
+    let head_tree_id =
+        trees.write_manifest_tree(target.position.parents.first().copied(), objects)?;
     let mut merged_files = BTreeMap::from_iter(target.merged_files.iter().copied());
     let conflicted_paths = BTreeSet::from_iter(target.conflicted_paths.iter().copied());
     merged_files.extend(conflicted_paths.iter().map(|&path| (path, None)));
@@ -181,43 +260,42 @@ pub(crate) fn stage_files<'a>(
         Vec::from_iter(added_files.map(|(path, added)| (&*path.0, Some(added.file))));
     added_files.retain(|(path, _)| !conflicted_paths.contains(path));
     trees.edit_root(&added_files, EditRule::AddIfFree, objects)?;
-    Ok(merged_files
-        .into_keys()
-        .chain(added_files.iter().map(|&(path, _)| path))
-        .collect())
+    let added_paths = added_files.iter().map(|&(path, _)| path);
+    Ok(StagedFiles {
+        head_tree_id,
+        paths: merged_files.into_keys().chain(added_paths).collect(),
+        conflict_stages: list_conflict_stages(target, objects)?,
+    })
 }
 
-/// Returns the stat data of each of `files`. It is zero unless the file had that content from `scan` until now.
+/// Returns the stat data of each of `files`. It is zero unless the file `was_intact` after `scan` began, and has been since.
 fn read_stats(
     target: &Target<'_>,
     scan: &Scan,
-    staged_paths: &BTreeSet<&[u8]>,
-    files: &[(&[u8], Option<GitFile>)],
+    files: &[(&[u8], Option<FileState>)],
+    was_intact: impl Fn(&[u8]) -> bool + Sync,
 ) -> io::Result<Vec<Stat>> {
+    if files.is_empty() {
+        return Ok(Vec::new());
+    }
     let mounted_stats =
         (target.read_mounted_stats)(&Vec::from_iter(files.iter().map(|&(path, _)| path)));
+    // A rename can have put another file at the path after the scan.
+    let get_mounted_stat = |index: usize| {
+        let (file, stat) = (*mounted_stats.get(index)?)?;
+        (Some(file) == files[index].1).then_some(stat)
+    };
     let root = open_regular_file(target.tree_root)?;
-    let get_mounted_stat = |index: usize| *mounted_stats.get(index)?;
     let read_path_stat = |path: &[u8]| {
         let stat = statat(&root, path, AtFlags::SYMLINK_NOFOLLOW);
         stat.ok().map(convert_stat)
     };
     let precedes_scan = |stat: &Stat| SystemTime::from(stat.ctime) < scan.time;
     let read_stat = |&index: &usize| {
-        let (path, file) = (files[index].0, files[index].1?);
-        // A path from the old index can be anything.
-        validate_path(path).ok()?;
-        // `git merge --abort` fails on a staged file without stat data.
-        if staged_paths.contains(path) {
-            let found = hash_file(&target.tree_root.join(OsStr::from_bytes(path)));
-            found.ok()?.filter(|&found| found == file)?;
-        } else {
-            scan.changed_paths
-                .binary_search_by(|other| other[..].cmp(path))
-                .err()?;
-        }
+        let path = Some(files[index].0).filter(|path| was_intact(path))?;
         get_mounted_stat(index)
-            .or_else(|| read_path_stat(path))
+            // A path from the old index can be anything.
+            .or_else(|| validate_path(path).ok().and_then(|()| read_path_stat(path)))
             .filter(precedes_scan)
     };
     let indexes = Vec::from_iter(0..files.len());

@@ -99,7 +99,7 @@ pub struct Scan {
     pub snapshot: Option<MonitorSnapshot>,
 }
 
-type StatReader<'a> = dyn Fn(&[&[u8]]) -> Vec<Option<Stat>> + Sync + 'a;
+type StatReader<'a> = dyn Fn(&[&[u8]]) -> Vec<Option<(FileState, Stat)>> + Sync + 'a;
 
 /// What an update makes a git directory show.
 pub struct Target<'a> {
@@ -127,7 +127,7 @@ pub struct Target<'a> {
     pub is_detached: bool,
     /// Compares the files with the checked-out manifest. Only an update that replaces the index calls it.
     pub scan_tree: &'a (dyn Fn() -> std::io::Result<Scan> + Sync),
-    /// Returns the stat data of those of the paths that a mount's server knows to be unedited. The list may be empty.
+    /// Returns the content and the stat data of those of the paths that a mount's server knows to be unedited. The list may be empty.
     pub read_mounted_stats: &'a StatReader<'a>,
     /// What the pending merge left at the paths that it changed.
     pub merged_files: Vec<(&'a [u8], Option<FileState>)>,

@@ -84,7 +84,7 @@ pub(crate) fn migrate_commits(
         return Ok(());
     }
     let old_record = record.clone();
-    let graph = CommitGraph::open(files, &old_record)?;
+    let graph = CommitGraph::open(files, &old_record);
     let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
     record.commits.clear();
     let mut trees = TreeBuilder::open(record, target.history, &mut objects)?;

@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use gix_hash::ObjectId;
 use gix_object::Kind;
 use parking_lot::Mutex;
-use weir_format::{Id, Reference};
+use weir_format::Reference;
 use weir_history::History;
 use weir_os::confinement::run_unconfined;
 use weir_os::threads::{ThreadCount, get_core_count};
@@ -51,8 +51,6 @@ pub(crate) struct ObjectCache<'a> {
     pack_set: PackSet,
     /// Oldest first.
     private_packs: Vec<PrivatePack>,
-    /// The git id of each content that [`Self::write_blobs`] has been given.
-    blob_ids: HashMap<Id, ObjectId>,
     writer: Option<PackWriter>,
 }
 
@@ -84,14 +82,8 @@ impl<'a> ObjectCache<'a> {
             can_link: true,
             pack_set,
             private_packs,
-            blob_ids: HashMap::default(),
             writer: None,
         })
-    }
-
-    /// Returns the git id of `content`, which [`Self::write_blobs`] has been given.
-    pub(crate) fn get_blob_id(&self, content: Reference) -> ObjectId {
-        self.blob_ids[&content.id]
     }
 
     fn get_writer(&mut self) -> io::Result<&mut PackWriter> {
@@ -144,35 +136,29 @@ impl<'a> ObjectCache<'a> {
         Err(io::Error::other(format!("the git object {id} is missing")))
     }
 
-    /// Makes `contents` present. It compresses only those that no pack of the tree or the leaf has.
+    /// Makes `contents` present, and returns their git ids. It compresses only those that no pack of the tree or the leaf has.
     pub(crate) fn write_blobs(
         &mut self,
         history: &History,
-        contents: impl Iterator<Item = Reference>,
-    ) -> Result<()> {
-        let mut missing =
-            Vec::from_iter(contents.filter(|content| !self.blob_ids.contains_key(&content.id)));
-        if missing.is_empty() {
-            return Ok(());
-        }
-        self.blob_ids.reserve(missing.len());
-        self.take_present_blobs(&mut missing)?;
-        let mut seen_ids = HashSet::default();
-        missing.retain(|content| seen_ids.insert(content.id));
-        let is_first_pack =
-            self.private_packs.is_empty() && self.shared_packs.read_state()?.packs.is_empty();
-        if missing.len() >= MIN_PACK_BLOB_COUNT || is_first_pack && !missing.is_empty() {
-            let (shared, history, contents) =
-                (self.shared_packs.clone(), history.clone(), missing.clone());
+        contents: &[Reference],
+    ) -> Result<Vec<ObjectId>> {
+        let mut git_ids = vec![None; contents.len()];
+        let mut missing = self.find_present_blobs(contents, &mut git_ids)?;
+        if missing.len() >= MIN_PACK_BLOB_COUNT
+            || !missing.is_empty()
+                && self.private_packs.is_empty()
+                && self.shared_packs.read_state()?.packs.is_empty()
+        {
+            let (shared, history) = (self.shared_packs.clone(), history.clone());
             let add_contents = move || {
                 shared
-                    .add_contents(&history, contents, || Ok(()))
+                    .add_contents(&history, missing, || Ok(()))
                     .map_err(io::Error::other)
             };
             if let Err(error) = run_unconfined(add_contents) {
                 tracing::info!(%error, "cannot write a shared git pack");
             }
-            self.take_present_blobs(&mut missing)?;
+            missing = self.find_present_blobs(contents, &mut git_ids)?;
         }
         if !missing.is_empty() {
             write_contents(
@@ -181,17 +167,26 @@ impl<'a> ObjectCache<'a> {
                 &Mutex::new(self.get_writer()?),
                 || Ok(()),
             )?;
-            let writer = self.writer.as_ref().expect("the contents were written");
-            let rows = missing
-                .iter()
-                .filter_map(|content| Some((content.id, writer.find_git_id(content.id)?)));
-            self.blob_ids.extend(rows);
         }
-        Ok(())
+        let rows = contents.iter().zip(git_ids);
+        let git_ids = rows.map(|(content, git_id)| {
+            git_id.or_else(|| self.writer.as_ref()?.find_git_id(content.id))
+        });
+        Ok(git_ids
+            .map(|id| id.expect("the content was written"))
+            .collect())
     }
 
-    /// Removes from `contents` those that the tree has, or gets from the leaf without compressing them.
-    fn take_present_blobs(&mut self, contents: &mut Vec<Reference>) -> io::Result<()> {
+    /// Sets the `git_ids` of those `contents` that the tree has, or gets from the leaf without compressing them. Returns the others.
+    fn find_present_blobs(
+        &mut self,
+        contents: &[Reference],
+        git_ids: &mut [Option<ObjectId>],
+    ) -> io::Result<Vec<Reference>> {
+        let (mut missing, mut missing_ids) = (Vec::new(), HashSet::default());
+        if contents.is_empty() {
+            return Ok(missing);
+        }
         let shared_packs = self.shared_packs;
         let mut state = shared_packs.read_state()?;
         if !self.link_shared_packs(&state) {
@@ -205,13 +200,14 @@ impl<'a> ObjectCache<'a> {
         let is_linked = self.can_link;
         // For each shared pack, the blobs to copy.
         let mut copied_ids = vec![HashSet::default(); state.packs.len()];
-        for content in std::mem::take(contents) {
+        for (&content, result) in contents.iter().zip(git_ids).filter(|(_, id)| id.is_none()) {
             let shared_blob = state.find_blob(content.id);
             let mut private_packs = self.private_packs.iter();
             let git_id = if let Some((git_id, _)) = shared_blob.filter(|_| is_linked) {
                 git_id
-            } else if let Some(git_id) =
-                private_packs.find_map(|private| private.pack.blobs.find_git_id(content.id))
+            } else if let Some(git_id) = private_packs
+                .find_map(|private| private.pack.blobs.find_git_id(content.id))
+                .or_else(|| self.writer.as_ref()?.find_git_id(content.id))
             {
                 git_id
             } else if let Some((git_id, pack_index)) = shared_blob {
@@ -222,10 +218,10 @@ impl<'a> ObjectCache<'a> {
                     .add_blob_entry(content.id, *git_id, entry)?;
                 *git_id
             } else {
-                contents.push(content);
+                missing.extend(missing_ids.insert(content.id).then_some(content));
                 continue;
             };
-            self.blob_ids.insert(content.id, git_id);
+            *result = Some(git_id);
         }
         for (pack, ids) in state
             .packs
@@ -245,7 +241,7 @@ impl<'a> ObjectCache<'a> {
                 return Err(error);
             }
         }
-        Ok(())
+        Ok(missing)
     }
 
     /// Links all packs of `state`, or else stops using links. Returns false if `state` lists a deleted pack.
@@ -281,12 +277,20 @@ impl<'a> ObjectCache<'a> {
         }
     }
 
-    /// Makes the new objects readable, without an fsync, and returns all packs.
-    pub(crate) fn finish(mut self) -> io::Result<PackSet> {
-        if let Some(writer) = self.writer {
-            let pack = writer.finish(&self.files.join(PACK_DIRECTORY))?;
-            self.pack_set.add_private_pack(pack.get_name());
+    /// Ends the writing. The result makes the new objects readable, without an fsync, and returns all packs.
+    pub(crate) fn detach_new_pack(&mut self) -> impl FnOnce() -> io::Result<PackSet> + use<> {
+        let (writer, mut pack_set) = (self.writer.take(), self.pack_set.clone());
+        let directory = self.files.join(PACK_DIRECTORY);
+        move || {
+            if let Some(writer) = writer {
+                pack_set.add_private_pack(writer.finish(&directory)?.get_name());
+            }
+            Ok(pack_set)
         }
-        Ok(self.pack_set)
+    }
+
+    /// Calls the result of [`Self::detach_new_pack`].
+    pub(crate) fn finish(mut self) -> io::Result<PackSet> {
+        self.detach_new_pack()()
     }
 }

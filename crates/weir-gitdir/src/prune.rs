@@ -15,7 +15,7 @@ use weir_os::files::{allow_absence, sync_directory};
 
 use crate::HASH_KIND;
 use crate::error::convert_error;
-use crate::files::{Files, PRIVATE_DIRECTORY, delete_file};
+use crate::files::{Files, PRIVATE_DIRECTORY, close_in_background, delete_file};
 use crate::graph::CommitGraph;
 use crate::index::Index;
 use crate::index_diff::list_cached_tree_ids;
@@ -58,7 +58,7 @@ pub(crate) fn find_used_commits(
             root_ids.extend(iterate_hexadecimal_ids(&text));
         }
     }
-    let graph = CommitGraph::open(files, record)?;
+    let graph = CommitGraph::open(files, record);
     Ok(graph.find_reachable_ids(root_ids, false, |_| false)?.0)
 }
 
@@ -180,7 +180,7 @@ impl PackMaintenance {
         roots
             .ids
             .extend(self.record.commits.iter().map(|commit| commit.git_id));
-        let graph = CommitGraph::open(&self.files, &self.record)?;
+        let graph = CommitGraph::open(&self.files, &self.record);
         // The objects in use that no pack which stays has.
         let (used_ids, mut needed_ids) = graph.find_reachable_ids(roots.ids, true, |_| false)?;
         needed_ids.extend(roots.blob_ids.iter().chain(&used_ids));
@@ -325,8 +325,7 @@ impl ObsoletePacks {
             open_files.extend(open_regular_file(&path.with_extension("pack")));
             Pack::delete(path)?;
         }
-        // The last close frees the file's pages and blocks. Without a thread it happens here.
-        let _ = std::thread::Builder::new().spawn(move || drop(open_files));
+        close_in_background(open_files);
         Ok(())
     }
 }
@@ -341,7 +340,7 @@ impl Pruning {
     ) -> io::Result<bool> {
         let (roots, graph) = (
             Roots::read(files, record, guarded_text)?,
-            CommitGraph::open(files, record)?,
+            CommitGraph::open(files, record),
         );
         // The record's packs have all that its commits reach.
         for commit in &record.commits {

@@ -3,13 +3,13 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::io;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use bstr::ByteSlice;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
-use gix_object::{CommitRefIter, Kind, TreeRefIter};
+use gix_object::{CommitRefIter, Kind};
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_PATH_BYTES;
 use weir_format::path::iterate_ancestors;
@@ -48,44 +48,77 @@ impl GitFile {
         self.mode != Mode::COMMIT && self.mode != Mode::DIR
     }
 
-    pub(crate) fn from_state(file: FileState, objects: &ObjectCache<'_>) -> Self {
-        let mode = match file.mode {
-            weir_format::Mode::File => Mode::FILE,
-            weir_format::Mode::Executable => Mode::FILE_EXECUTABLE,
-            weir_format::Mode::Symlink => Mode::SYMLINK,
+    /// Writes the blobs of `files`, and returns git's name for each.
+    pub(crate) fn write_files(
+        files: impl Iterator<Item = Option<FileState>> + Clone,
+        history: &History,
+        objects: &mut ObjectCache<'_>,
+    ) -> Result<Vec<Option<Self>>> {
+        let contents = Vec::from_iter(files.clone().flatten().map(|file| file.content));
+        let mut ids = objects.write_blobs(history, &contents)?.into_iter();
+        let convert_file = |file: Option<FileState>| {
+            let mode = match file?.mode {
+                weir_format::Mode::File => Mode::FILE,
+                weir_format::Mode::Executable => Mode::FILE_EXECUTABLE,
+                weir_format::Mode::Symlink => Mode::SYMLINK,
+            };
+            Some(Self {
+                mode,
+                id: ids.next()?,
+            })
         };
-        Self {
-            mode,
-            id: objects.get_blob_id(file.content),
-        }
+        Ok(files.map(convert_file).collect())
     }
 }
 
-/// The name of an entry of a tree object, and what it names.
-type TreeEntry<'a> = (&'a [u8], GitFile);
+/// How an entry of each mode starts, in a tree that weir wrote.
+const MODE_PREFIXES: [(Mode, &[u8]); 5] = [
+    (Mode::FILE, b"100644 "),
+    (Mode::DIR, b"40000 "),
+    (Mode::FILE_EXECUTABLE, b"100755 "),
+    (Mode::SYMLINK, b"120000 "),
+    (Mode::COMMIT, b"160000 "),
+];
+
+/// An entry of a tree object that weir wrote.
+pub(crate) struct TreeEntry<'a> {
+    pub name: &'a [u8],
+    pub file: GitFile,
+    offset: usize,
+}
 
 pub(crate) fn parse_tree(object: &[u8]) -> io::Result<Vec<TreeEntry<'_>>> {
     // An entry has at least 28 bytes.
-    let mut entries = Vec::with_capacity(object.len() / 28);
-    for entry in TreeRefIter::from_bytes(object, HASH_KIND) {
-        let entry = entry.map_err(convert_error)?;
-        let (mode, id) = (Mode::from(entry.mode), entry.oid.to_owned());
-        entries.push((entry.filename.as_bytes(), GitFile { mode, id }));
+    let (mut entries, mut rest) = (Vec::with_capacity(object.len() / 28), object);
+    while !rest.is_empty() {
+        let offset = object.len() - rest.len();
+        let mut parse_entry = || {
+            let (mode, text) = (MODE_PREFIXES.iter())
+                .find_map(|&(mode, prefix)| Some((mode, rest.strip_prefix(prefix)?)))?;
+            let (name, text) = text.split_at(text.find_byte(0)?);
+            let id;
+            (id, rest) = text[1..].split_first_chunk()?;
+            let file = GitFile {
+                mode,
+                id: ObjectId::Sha1(*id),
+            };
+            Some(TreeEntry { name, file, offset })
+        };
+        entries.push(parse_entry().ok_or_else(|| io::Error::other("a git tree is damaged"))?);
     }
     Ok(entries)
 }
 
-fn encode_entry((name, file): TreeEntry<'_>, object: &mut Vec<u8>) {
-    object.extend_from_slice(match file.mode {
-        Mode::DIR => b"40000 ",
-        Mode::FILE_EXECUTABLE => b"100755 ",
-        Mode::SYMLINK => b"120000 ",
-        Mode::COMMIT => b"160000 ",
-        _ => b"100644 ",
-    });
-    object.extend(name);
-    object.push(0);
-    object.extend(file.id.as_slice());
+fn encode_entry(name: &[u8], file: GitFile, object: &mut Vec<u8>) {
+    let row = MODE_PREFIXES.iter().find(|(mode, _)| *mode == file.mode);
+    for part in [
+        row.unwrap_or(&MODE_PREFIXES[0]).1,
+        name,
+        b"\0",
+        file.id.as_slice(),
+    ] {
+        object.extend_from_slice(part);
+    }
 }
 
 /// Searches for the directory or the file `name`. A directory sorts as if its name ended in a slash.
@@ -94,18 +127,24 @@ fn search_entries(
     name: &[u8],
     is_directory: bool,
 ) -> Result<usize, usize> {
-    entries.binary_search_by(|&(other_name, file)| {
-        let length = name.len().min(other_name.len());
-        let get_next = |name: &[u8], is_directory: bool| {
-            name.get(length).copied().or(is_directory.then_some(b'/'))
-        };
-        match other_name[..length].cmp(&name[..length]) {
-            Ordering::Equal => {
-                get_next(other_name, file.mode == Mode::DIR).cmp(&get_next(name, is_directory))
+    entries.binary_search_by(
+        |&TreeEntry {
+             name: other_name,
+             file,
+             ..
+         }| {
+            let length = name.len().min(other_name.len());
+            let get_next = |name: &[u8], is_directory: bool| {
+                name.get(length).copied().or(is_directory.then_some(b'/'))
+            };
+            match other_name[..length].cmp(&name[..length]) {
+                Ordering::Equal => {
+                    get_next(other_name, file.mode == Mode::DIR).cmp(&get_next(name, is_directory))
+                }
+                order => order,
             }
-            order => order,
-        }
-    })
+        },
+    )
 }
 
 /// Bounds a recursion through tree objects, which form a cycle in a damaged pack.
@@ -130,9 +169,9 @@ pub(crate) enum EditRule {
 /// The tree objects of a git directory, and new ones.
 #[derive(Default)]
 pub(crate) struct TreeStore {
-    new_trees: HashMap<ObjectId, Rc<Vec<u8>>>,
-    /// Those of `new_trees` that have been given to a pack.
-    written_ids: HashSet<ObjectId>,
+    new_trees: HashMap<ObjectId, Arc<Vec<u8>>>,
+    /// Those of `new_trees` that have not been given to a pack.
+    unwritten_ids: Vec<ObjectId>,
 }
 
 impl TreeStore {
@@ -140,11 +179,11 @@ impl TreeStore {
         &self,
         id: ObjectId,
         objects: &mut ObjectCache<'_>,
-    ) -> io::Result<Rc<Vec<u8>>> {
+    ) -> io::Result<Arc<Vec<u8>>> {
         match self.new_trees.get(&id) {
-            Some(object) => Ok(Rc::clone(object)),
-            None if id.is_empty_tree() => Ok(Rc::default()),
-            None => objects.read_object(id).map(Rc::new),
+            Some(object) => Ok(Arc::clone(object)),
+            None if id.is_empty_tree() => Ok(Arc::default()),
+            None => objects.read_object(id).map(Arc::new),
         }
     }
 
@@ -162,6 +201,11 @@ impl TreeStore {
         check_directory_depth(prefix_length)?;
         let old_object = self.read_tree(id, objects)?;
         let entries = parse_tree(&old_object)?;
+        let get_offset = |index: usize| {
+            entries
+                .get(index)
+                .map_or(old_object.len(), |entry| entry.offset)
+        };
         let mut object = Vec::with_capacity(old_object.len());
         let (mut changes, mut next_index) = (changes, 0);
         while let Some(&(path, mut new_file)) = changes.first() {
@@ -171,10 +215,8 @@ impl TreeStore {
             let is_directory = slash_index.is_some();
             let found = search_entries(&entries[next_index..], name, is_directory);
             let (Ok(count) | Err(count)) = found;
-            for &entry in &entries[next_index..][..count] {
-                encode_entry(entry, &mut object);
-            }
-            let old_file = found.ok().map(|count| entries[next_index + count].1);
+            object.extend(&old_object[get_offset(next_index)..get_offset(next_index + count)]);
+            let old_file = found.ok().map(|count| entries[next_index + count].file);
             next_index += count + usize::from(found.is_ok());
 
             let mut change_count = 1;
@@ -206,33 +248,23 @@ impl TreeStore {
                 EditRule::RemoveOnlySubmodules => old_file.is_some_and(|file| file.is_blob()),
             };
             if let Some(file) = if is_kept { old_file } else { new_file } {
-                encode_entry((name, file), &mut object);
+                encode_entry(name, file, &mut object);
             }
         }
-        for &entry in &entries[next_index..] {
-            encode_entry(entry, &mut object);
-        }
+        object.extend(&old_object[get_offset(next_index)..]);
         let id = hash_object(Kind::Tree, &object)?;
-        self.new_trees.insert(id, Rc::new(object));
+        self.new_trees.insert(id, Arc::new(object));
+        self.unwritten_ids.push(id);
         Ok(id)
     }
 
-    /// Writes the new trees that `root_id` reaches.
+    /// Writes the new trees. Beside submodules, a few of them are in no commit.
     fn write_trees(&mut self, root_id: ObjectId, objects: &mut ObjectCache<'_>) -> io::Result<()> {
-        self.new_trees.entry(HASH_KIND.empty_tree()).or_default();
-        let mut stack = vec![root_id];
-        while let Some(id) = stack.pop() {
-            if let Some(object) = self.new_trees.get(&id)
-                && self.written_ids.insert(id)
-            {
-                objects.write_hashed_object(Kind::Tree, id, object)?;
-                let directories = parse_tree(object)?
-                    .into_iter()
-                    .filter(|(_, file)| file.mode == Mode::DIR);
-                stack.extend(directories.map(|(_, file)| file.id));
-            }
+        if root_id.is_empty_tree() {
+            objects.write_hashed_object(Kind::Tree, root_id, b"")?;
         }
-        Ok(())
+        let mut ids = self.unwritten_ids.drain(..);
+        ids.try_for_each(|id| objects.write_hashed_object(Kind::Tree, id, &self.new_trees[&id]))
     }
 }
 
@@ -349,16 +381,9 @@ impl<'a> TreeBuilder<'a> {
         files: &[(&[u8], Option<FileState>)],
         objects: &mut ObjectCache<'_>,
     ) -> Result<()> {
-        objects.write_blobs(
-            self.history,
-            files.iter().filter_map(|&(_, file)| Some(file?.content)),
-        )?;
-        let convert_file = |file: FileState| GitFile::from_state(file, objects);
-        let changes = Vec::from_iter(
-            files
-                .iter()
-                .map(|&(path, file)| (path, file.map(convert_file))),
-        );
+        let git_files =
+            GitFile::write_files(files.iter().map(|&(_, file)| file), self.history, objects)?;
+        let changes = Vec::from_iter(files.iter().map(|&(path, _)| path).zip(git_files));
         self.edit_root(&changes, EditRule::Replace, objects)
     }
 

@@ -1,4 +1,4 @@
-//! One update of a git directory, behind its barrier.
+//! The commits and the refs of one update.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -8,17 +8,13 @@ use gix_hash::ObjectId;
 use weir_format::Id;
 use weir_format::path::is_within;
 use weir_os::files::allow_absence;
-use weir_os::threads::run_concurrently;
 
-use crate::barrier::{Barrier, DISCARDED_INDEX_FILE, GuardedFile, GuardedRefs};
+use crate::barrier::{Barrier, GuardedFile, GuardedRefs};
 use crate::commits::{CommitWriter, REMOTE_PREFIX, WrittenHistory};
-use crate::conflicts::list_conflict_stages;
 use crate::files::{Files, delete_file};
 use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
-use crate::index::Index;
 use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
-use crate::index_update::{NewIndex, OldIndex, build_index, stage_files};
 use crate::links::KnownAncestry;
 use crate::objects::ObjectCache;
 use crate::prune::find_used_commits;
@@ -47,7 +43,8 @@ const CONFLICT_STATE_FILES: [&str; 6] = [
 type RefChanges = BTreeMap<String, Option<ObjectId>>;
 
 /// What git had before the update.
-struct OldState {
+pub(crate) struct OldState<'a> {
+    refs: Refs<'a>,
     head: GitHead,
     /// The refs that git has made or moved.
     private_refs: BTreeMap<String, ObjectId>,
@@ -58,7 +55,7 @@ struct OldState {
 }
 
 /// The commits of an update, and how they are related.
-struct LinkedHistory {
+pub(crate) struct LinkedHistory {
     written: WrittenHistory,
     ancestry: KnownAncestry,
     /// The manifests of the position and of the private refs, with their ancestors.
@@ -66,73 +63,20 @@ struct LinkedHistory {
     replacements: BTreeMap<String, ObjectId>,
 }
 
-/// Writes everything but the guarded files, whose content it returns, and makes `record` describe the result.
+/// Writes the refs that are not guarded, and returns the content of the others. Makes `record` describe the result.
 ///
-/// Unless `has_moved`, git keeps its index and the private commits of its `HEAD`.
-pub(crate) fn prepare_update(
+/// Unless `has_moved`, git keeps the private commits of its `HEAD`.
+pub(crate) fn prepare_refs(
     files: &Files,
-    barrier: &Barrier,
     record: &mut Record,
     target: &Target<'_>,
-    (has_moved, old_index): (bool, &mut OldIndex),
-) -> Result<(GuardedRefs, Option<NewIndex>)> {
-    let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
-    let old_head_path = barrier.locate_previous(GuardedFile::Head)?;
-    if has_moved {
-        refs.delete_zeroed_head_ref(&old_head_path)?;
-    }
-    let old = read_old_state(files, &refs, refs.read_head(&old_head_path)?, record)?;
-    let has_moved = has_moved || !barrier.locate_previous(GuardedFile::Index)?.try_exists()?;
-    if has_moved {
-        // If the process dies after it has saved `record`, the next update must not keep the old index.
-        barrier.discard_index()?;
-    }
-
-    let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
-    let mut trees = TreeBuilder::open(record, target.history, &mut objects)?;
-    let load_old_index = || {
-        let record = Record::default();
-        let graph = CommitGraph::open(files, &record).ok()?;
-        Index::load(
-            &files.join(DISCARDED_INDEX_FILE),
-            &graph,
-            old_index.verifies_checksum,
-        )
-        .ok()?
-    };
-    let read_index_inputs = || -> Result<_> {
-        let loaded_index = old_index.index.is_none().then(load_old_index).flatten();
-        Ok((loaded_index, (target.scan_tree)()?))
-    };
-    let (history, index_inputs) = run_concurrently(
-        || write_history(files, record, target, &old, &mut trees, &mut objects),
-        || has_moved.then(read_index_inputs).transpose(),
-    );
-    let mut history = history?;
+    (old, mut history): (OldState<'_>, LinkedHistory),
+    has_moved: bool,
+) -> Result<GuardedRefs> {
     let head = choose_head(record, target, &old, &mut history.written, has_moved);
     let mut changes = list_ref_changes(record, &old, &history.written.refs, has_moved);
-    refs.preserve_linked_heads(&mut changes)?;
+    old.refs.preserve_linked_heads(&mut changes)?;
     write_replaced_refs(files, &mut changes)?;
-
-    let mut index = None;
-    if let Some((loaded_index, scan)) = index_inputs? {
-        // Without the old index, each file gets new stat data.
-        let base = (old_index.index.take().or(loaded_index))
-            .map_or_else(|| Index::with_capacity(0), Ok)?;
-        let inputs = (base, &old_index.rewritten_paths, scan);
-        index = Some(build_index(
-            target,
-            &record.index,
-            inputs,
-            trees,
-            &mut objects,
-        )?);
-    } else if record.has_lost_pack {
-        stage_files(target, &record.index, &mut trees, &mut objects)?;
-        list_conflict_stages(target, &mut objects)?;
-    }
-    (record.packs, record.has_lost_pack) = (objects.finish()?, false);
-
     let merge_head = encode_id_lines(head.merge_commits.iter().copied());
     files.update_optional_file(MERGE_HEAD_FILE, &merge_head)?;
     if has_moved {
@@ -141,13 +85,13 @@ pub(crate) fn prepare_update(
     if has_moved && record.packs.needs_pruning() {
         // The replacements are no roots, since they link all commits. An amended commit does not reach its base.
         let base_lines = encode_id_lines(old.base_ids);
-        let texts = [head.encode(), refs.apply_changes(&changes)?, base_lines].concat();
+        let texts = [head.encode(), old.refs.apply_changes(&changes)?, base_lines].concat();
         prune_history(files, record, target, &mut history, &texts)?;
     }
     record.replacement_ids = history.replacements.values().copied().collect();
     changes.extend((history.replacements.into_iter()).map(|(name, id)| (name, Some(id))));
     let content = GuardedRefs {
-        packed_refs: refs.apply_changes(&changes)?,
+        packed_refs: old.refs.apply_changes(&changes)?,
         head: head.encode(),
     };
     record.position = Some(target.position.clone());
@@ -156,17 +100,21 @@ pub(crate) fn prepare_update(
     record.lacks_history = history.written.lacks_history || history.ancestry.lacks_history;
     record.refs.extend(history.written.refs);
     write_remote_head(files, record)?;
-    exclude_metadata_directory(files)?;
-    Ok((content, index))
+    Ok(content)
 }
 
-fn read_old_state(
-    files: &Files,
-    refs: &Refs<'_>,
-    head: GitHead,
+pub(crate) fn read_old_state<'a>(
+    files: &'a Files,
+    barrier: &Barrier,
     record: &Record,
-) -> Result<OldState> {
-    let graph = CommitGraph::open(files, record)?;
+    has_moved: bool,
+) -> Result<OldState<'a>> {
+    let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
+    let head_path = barrier.locate_previous(GuardedFile::Head)?;
+    if has_moved {
+        refs.delete_zeroed_head_ref(&head_path)?;
+    }
+    let graph = CommitGraph::open(files, record);
     let (mut private_refs, mut replacement_names) = (BTreeMap::new(), Vec::new());
     for (name, id) in refs.list_targets()? {
         if record.replacement_ids.contains(&id) && name.starts_with(REPLACEMENT_PREFIX)
@@ -179,7 +127,8 @@ fn read_old_state(
     }
     let bases = graph.find_bases(&Vec::from_iter(private_refs.values().copied()))?;
     Ok(OldState {
-        head,
+        head: refs.read_head(&head_path)?,
+        refs,
         private_refs,
         replacement_names,
         base_ids: bases.iter().map(|base| base.git_id).collect(),
@@ -187,11 +136,11 @@ fn read_old_state(
 }
 
 /// Writes the commits of the position, the merge bases, the gap commits and the replacements.
-fn write_history<'a>(
+pub(crate) fn write_history<'a>(
     files: &Files,
     record: &mut Record,
     target: &Target<'_>,
-    old: &OldState,
+    old: &OldState<'_>,
     trees: &mut TreeBuilder<'a>,
     objects: &mut ObjectCache<'a>,
 ) -> Result<LinkedHistory> {
@@ -201,10 +150,10 @@ fn write_history<'a>(
         &old.base_ids,
     ]
     .concat();
-    let used_commits = CommitGraph::open(files, record)?.find_bases(&head_ids)?;
+    let used_commits = CommitGraph::open(files, record).find_bases(&head_ids)?;
     let used_git_ids = Vec::from_iter(used_commits.iter().map(|commit| commit.git_id));
     let gaps = remove_gap_commits(&mut record.commits, |id| used_git_ids.contains(&id));
-    let graph = CommitGraph::open(files, record)?;
+    let graph = CommitGraph::open(files, record);
     let mut bases = graph.find_bases(&old.base_ids)?;
     bases.extend(graph.find_ancestors(&bases).into_values());
     let private_bases = Vec::from_iter(bases.iter().map(|base| (base.manifest_id, base.git_id)));
@@ -261,7 +210,7 @@ impl LinkedHistory {
         self.written.lacks_history |= writer.insert_gap_commits(old_gaps, &self.used_ids)?;
         let aliased_ids = record.aliased_submodule_ids.get_or_insert_default();
         aliased_ids.append(&mut trees.aliased_submodule_ids);
-        let graph = CommitGraph::open(files, record)?;
+        let graph = CommitGraph::open(files, record);
         let landed_ids = &self.ancestry.landed_ids;
         self.replacements = write_replacements(&record.commits, landed_ids, &new_commits, objects)?;
         // A graft ends when `git gc` has deleted its private commit.
@@ -278,7 +227,7 @@ impl LinkedHistory {
 fn choose_head(
     record: &Record,
     target: &Target<'_>,
-    old: &OldState,
+    old: &OldState<'_>,
     written: &mut WrittenHistory,
     has_moved: bool,
 ) -> GitHead {
@@ -304,7 +253,7 @@ fn choose_head(
 /// Returns the changes that write `new_refs`, and that keep the private commits whose refs are in their way.
 fn list_ref_changes(
     record: &Record,
-    old: &OldState,
+    old: &OldState<'_>,
     new_refs: &BTreeMap<String, ObjectId>,
     has_moved: bool,
 ) -> RefChanges {
@@ -422,7 +371,7 @@ pub(crate) fn build_head(branch: &str, parent_ids: &[ObjectId]) -> GitHead {
 }
 
 /// Adds `.weir` to `info/exclude`, which a tool may have overwritten.
-fn exclude_metadata_directory(files: &Files) -> Result<()> {
+pub(crate) fn exclude_metadata_directory(files: &Files) -> Result<()> {
     let rules = files.read_file("info/exclude")?.unwrap_or_default();
     if !rules
         .split(|&byte| byte == b'\n')

@@ -99,7 +99,7 @@ impl GitDirectory {
                 && let new_id = refs.find_target(name)?
                 && new_id != Some(old_id)
             {
-                let graph = CommitGraph::open(&self.files, &self.record)?;
+                let graph = CommitGraph::open(&self.files, &self.record);
                 let list_manifests = |bases: &[_]| -> HashSet<Id> {
                     let commits = graph.find_reachable_commits(bases).into_values();
                     commits.map(|commit| commit.manifest_id).collect()
@@ -188,7 +188,7 @@ impl GitDirectory {
         let Some(git_id) = git_id.filter(is_private) else {
             return Ok(None);
         };
-        let graph = CommitGraph::open(&self.files, &self.record)?;
+        let graph = CommitGraph::open(&self.files, &self.record);
         let mut bases = graph.find_bases(&[git_id])?;
         // As in `find_head_change`, `git merge --no-ff` is a merge only on `main`.
         if branch != Some(MAIN_BRANCH) {

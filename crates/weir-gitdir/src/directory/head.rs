@@ -43,7 +43,7 @@ impl GitDirectory {
         }
         // A branch without a commit starts from the files as they were.
         if let Some(commit) = head.commit {
-            let graph = CommitGraph::open(&self.files, &self.record)?;
+            let graph = CommitGraph::open(&self.files, &self.record);
             let find_parents = |head: &GitHead| -> io::Result<Vec<_>> {
                 let start_ids =
                     Vec::from_iter(head.commit.iter().chain(&head.merge_commits).copied());
@@ -98,7 +98,7 @@ impl GitDirectory {
     pub fn find_private_merge(&self, position: &Position) -> Result<Option<BTreeSet<String>>> {
         let name = format!("{BRANCH_PREFIX}{}", position.branch);
         let commit = self.open_refs()?.find_target(&name)?;
-        let graph = CommitGraph::open(&self.files, &self.record)?;
+        let graph = CommitGraph::open(&self.files, &self.record);
         let (bases, git_ids) = graph.walk_private_commits(commit.as_slice())?;
         let is_base = |&id| bases.iter().any(|base| base.manifest_id == id);
         let is_merge = position.parents.iter().all(is_base);

@@ -29,7 +29,7 @@ impl GitDirectory {
         {
             return Ok(());
         }
-        let graph = CommitGraph::open(&self.files, &self.record)?;
+        let graph = CommitGraph::open(&self.files, &self.record);
         let load_index = || Index::load(&path, &graph, self.old_index.verifies_checksum);
         let git_index = version.as_ref().map(|_| load_index()).transpose()?;
         let mut index = match &git_index {
@@ -82,7 +82,7 @@ impl GitDirectory {
     pub fn list_stale_paths(&self, tree_root: &Path) -> Result<Vec<(&[u8], bool)>> {
         let mut paths = Vec::new();
         if !self.record.index.reset_files.is_empty() {
-            let graph = CommitGraph::open(&self.files, &self.record)?;
+            let graph = CommitGraph::open(&self.files, &self.record);
             for file in &self.record.index.reset_files {
                 if !self.record.index.hidden_files.contains_key(&file.path)
                     && file.is_stale(tree_root, &graph)?
@@ -139,7 +139,7 @@ impl GitDirectory {
         let added_files = &self.record.index.added_files;
         if !added_files.is_empty() {
             let head = self.read_head()?;
-            let graph = CommitGraph::open(&self.files, &self.record)?;
+            let graph = CommitGraph::open(&self.files, &self.record);
             let mut commit_ids = [head.commit.as_slice(), &head.merge_commits].concat();
             commit_ids.extend(read_squashed_commit(&self.files)?);
             for name in ["CHERRY_PICK_HEAD", "REBASE_HEAD"] {

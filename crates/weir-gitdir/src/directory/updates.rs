@@ -1,16 +1,38 @@
-//! The order of the steps that end a barrier.
+//! The order of an update's steps, and which of them run at once (journal/design/git-index.md).
 
+use std::mem::take;
+
+use parking_lot::Mutex;
 use weir_os::files::sync_directory;
+use weir_os::threads::run_concurrently;
 
 use super::GitDirectory;
-use crate::barrier::{Barrier, GuardedRefs};
+use crate::barrier::{Barrier, GuardedFile, GuardedRefs};
 use crate::files::PRIVATE_DIRECTORY;
 use crate::index_state::IndexVersion;
+use crate::index_update::{IndexBase, stage_files};
 use crate::migration::{migrate_commits, replace_migrated_ids};
-use crate::prune::ObsoletePacks;
+use crate::objects::ObjectCache;
 use crate::record::{RECORD_VERSION, Record};
-use crate::update::prepare_update;
-use crate::{IndexState, Result, Target};
+use crate::tree::TreeBuilder;
+use crate::update::{exclude_metadata_directory, prepare_refs, read_old_state, write_history};
+use crate::{IndexState, ReadBudget, Result, Target};
+
+/// As [`run_concurrently`], for a `background` that may be absent and is charged to this thread's [`ReadBudget`].
+fn run_beside<Foreground, Background: Send>(
+    foreground: impl FnOnce() -> Result<Foreground>,
+    background: Option<impl FnOnce() -> Result<Background> + Send>,
+) -> Result<(Foreground, Option<Background>)> {
+    if background.is_none() {
+        return Ok((foreground()?, None));
+    }
+    let (background, budget) = (Mutex::new(background), ReadBudget::get_current());
+    let (foreground, background) = run_concurrently(foreground, || {
+        let _scope = budget.as_ref().map(ReadBudget::enter_scope);
+        background.lock().take().map(|work| work()).transpose()
+    });
+    Ok((foreground?, background?))
+}
 
 impl GitDirectory {
     /// Carries out the pending update, and lets git run again. After an error the update stays pending for the next
@@ -21,58 +43,91 @@ impl GitDirectory {
             .take()
             .expect("`invalidate` must precede `update`");
         barrier.start_update()?;
-        let mut record = self.record.clone();
+        let (files, mut record) = (&self.files.clone(), self.record.clone());
         if record.version < RECORD_VERSION {
-            migrate_commits(&self.files, &barrier, &mut record, target)?;
+            migrate_commits(files, &barrier, &mut record, target)?;
             if !record.migrated_ids.is_empty() {
                 // Nothing can restore a graft.
-                record.packs.sync_packs(&self.files)?;
+                record.packs.sync_packs(files)?;
                 self.save_record(record.clone())?;
-                sync_directory(&self.files.join(PRIVATE_DIRECTORY))?;
+                sync_directory(&files.join(PRIVATE_DIRECTORY))?;
             }
         }
-        replace_migrated_ids(&self.files, &barrier, &mut record)?;
-        let has_moved = std::mem::take(&mut self.has_moved)
-            || record.position.as_ref() != Some(&target.position);
-        let options = (has_moved, &mut self.old_index);
-        let (refs, index) = prepare_update(&self.files, &barrier, &mut record, target, options)?;
-        self.index_version = None;
-        self.release_index();
-        let Some(index) = index else {
-            self.publish_refs(record, &refs, &barrier, ObsoletePacks::default())?;
-            barrier.publish_index(None)?;
-            return Ok(self);
-        };
-        let equals_head = index.equals_head() && target.position.parents.len() == 1;
-        barrier.exclude_index_writers()?;
-        let (files, obsolete) = (self.files.clone(), std::mem::take(&mut self.obsolete_packs));
-        let index_path = index.write(&files, target, || {
-            self.publish_refs(record, &refs, &barrier, obsolete)
-        })?;
-        // Reading that index would find nothing.
-        if equals_head && self.record.index == IndexState::default() {
-            self.index_version = IndexVersion::read(&index_path)?;
+        replace_migrated_ids(files, &barrier, &mut record)?;
+        exclude_metadata_directory(files)?;
+        let has_moved =
+            take(&mut self.has_moved) || record.position.as_ref() != Some(&target.position);
+        let old = read_old_state(files, &barrier, &record, has_moved)?;
+        // Unless the tree has moved, git keeps its index.
+        let has_moved = has_moved || !barrier.locate_previous(GuardedFile::Index)?.try_exists()?;
+        let mut old_index = None;
+        if has_moved {
+            // If the process dies after it has saved `record`, the next update must not keep the old index.
+            barrier.discard_index()?;
+            old_index = Some(take(&mut self.old_index));
         }
-        barrier.publish_index(Some(&index_path))?;
-        self.old_index.verifies_checksum = false;
-        self.old_index.rewritten_paths.clear();
+        (self.index_version, self.old_index.index) = (None, None);
+
+        let old_id = record
+            .position
+            .as_ref()
+            .and_then(|at| at.parents.first().copied());
+        let (kept_state, needs_blobs) = (record.index.clone(), take(&mut record.has_lost_pack));
+        let write_objects = || {
+            let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
+            let mut trees = TreeBuilder::open(&record, target.history, &mut objects)?;
+            let history =
+                write_history(files, &mut record, target, &old, &mut trees, &mut objects)?;
+            let staged = (has_moved || needs_blobs)
+                .then(|| stage_files(target, &kept_state, &mut trees, &mut objects));
+            Ok((history, staged.transpose()?, trees, objects))
+        };
+        let read_base = old_index.map(|old| move || IndexBase::read(files, target, old, old_id));
+        let ((history, staged, trees, mut objects), base) = run_beside(write_objects, read_base)?;
+
+        let finish_pack = objects.detach_new_pack();
+        let write_refs = || {
+            record.packs = finish_pack()?;
+            let refs = prepare_refs(files, &mut record, target, (old, history), has_moved)?;
+            self.publish_refs(record, &refs, &barrier, has_moved)
+        };
+        let write_index = base.zip(staged).map(|(base, staged)| {
+            let (state, mut files) = ((staged, &kept_state), files.clone());
+            files.temporary_prefix = "next";
+            move || base.write_index(&files, target, state, (trees, objects))
+        });
+        let ((), index) = run_beside(write_refs, write_index)?;
+        // Reading that index would find nothing.
+        if let Some((path, true)) = &index
+            && target.position.parents.len() == 1
+            && self.record.index == IndexState::default()
+        {
+            self.index_version = IndexVersion::read(path)?;
+        }
+        barrier.publish_index(index.as_ref().map(|(path, _)| &**path))?;
         Ok(self)
     }
 
-    /// Durably writes `record` and then `refs`, and deletes the `obsolete` packs in between.
+    /// Durably writes `record` and then `refs`. If the tree `has_moved`, it deletes the obsolete packs in between.
     fn publish_refs(
         &mut self,
         record: Record,
         refs: &GuardedRefs,
         barrier: &Barrier,
-        obsolete: ObsoletePacks,
+        has_moved: bool,
     ) -> Result<()> {
+        if has_moved {
+            barrier.exclude_index_writers()?;
+        }
         // The record's fsync then makes the one commit of the file system's journal that all three need.
         let head = self.files.stage_file("head", &refs.head)?;
         let packed_refs = self.files.stage_file("refs", &refs.packed_refs)?;
         self.save_record(record)?;
         let text = [&refs.head[..], b"\n", &refs.packed_refs].concat();
-        if let Err(error) = obsolete.delete_packs(&self.files, &self.record, Some(&text)) {
+        if has_moved
+            && let Err(error) =
+                take(&mut self.obsolete_packs).delete_packs(&self.files, &self.record, Some(&text))
+        {
             tracing::info!(%error, "cannot delete obsolete git packs");
         }
         Ok(barrier.publish_refs(head, packed_refs)?)

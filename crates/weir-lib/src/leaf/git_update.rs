@@ -1,13 +1,13 @@
 //! Describes a working tree to its `.git`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
-use weir_format::{Id, Kind, Ledger, escape_path};
+use weir_format::{FileState, Id, Kind, Ledger, escape_path};
 use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Stat, Target, Time};
 use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
 use weir_node::Connectivity;
@@ -147,24 +147,13 @@ fn scan_tree(
 }
 
 /// An `lstat` in a mounted tree is a request to its server, and leaves an inode in the kernel's memory.
-/// Omits a file that is not the one that `state` has at its path, since a rename can have put it there after the scan.
 fn read_mounted_stats(
     tree: &WorkingTree,
-    state: &TreeState,
     paths: &[&[u8]],
     leaf: &Leaf,
-) -> Vec<Option<Stat>> {
+) -> Vec<Option<(FileState, Stat)>> {
     let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
     let stats = tree.read_mounted_stats(weir_worktree::TreeContext::new(history, &sink), paths);
-    let (Ok(Some(stats)), Ok(files)) = (stats, history.load_tree(state.id)) else {
-        return Vec::new();
-    };
-    let merge_results = state.merge.iter().flat_map(|merge| merge.iterate_results());
-    let merged_files: HashMap<_, _> = merge_results.collect();
-    let find_expected_file = |path: &[u8]| match merged_files.get(path) {
-        Some(&file) => file,
-        None => files.find_file(path),
-    };
     let convert_time = |nanoseconds: i64| Time {
         secs: nanoseconds.div_euclid(1_000_000_000) as u32,
         nsecs: nanoseconds.rem_euclid(1_000_000_000) as u32,
@@ -178,9 +167,8 @@ fn read_mounted_stats(
         gid: stat.group_id,
         size: stat.size as u32,
     };
-    let verified_stats = (stats.into_iter().zip(paths))
-        .map(|(stat, path)| stat.filter(|stat| find_expected_file(path) == Some(stat.file)));
-    verified_stats.map(|stat| stat.map(convert_stat)).collect()
+    let stats = stats.ok().flatten().unwrap_or_default().into_iter();
+    (stats.map(|stat| stat.map(|stat| (stat.file, convert_stat(stat))))).collect()
 }
 
 fn run_update(
@@ -231,7 +219,7 @@ fn run_update(
         is_detached: saved_state.is_detached_at(&position),
         position,
         scan_tree: &|| scan_tree(&tree, start_time, leaf).map_err(std::io::Error::other),
-        read_mounted_stats: &|paths| read_mounted_stats(&tree, &state, paths, leaf),
+        read_mounted_stats: &|paths| read_mounted_stats(&tree, paths, leaf),
         merged_files: merges
             .clone()
             .flat_map(|merge| merge.iterate_results())
