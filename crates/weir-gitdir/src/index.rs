@@ -5,7 +5,7 @@
 mod conversion;
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -35,6 +35,10 @@ const MAX_ENCODED_PATH_LENGTH: usize = 0xfff;
 const MAX_INDEX_BYTES: u64 = 1 << 30;
 /// git reads each block on a thread of its own, and starts one for each 10,000 entries.
 const ENTRIES_PER_BLOCK: usize = 10_000;
+
+/// A longer write gets huge pages of the page cache, which a virtual machine's host has often taken back. 7 MB then take
+/// up to 24 ms, and not 4.
+const WRITE_BYTES: usize = 256 << 10;
 
 /// The signature and the data of an extension.
 pub(crate) type Extension = ([u8; 4], Vec<u8>);
@@ -291,7 +295,8 @@ impl Index {
     /// Returns the entries of all stages of `path`, which are not before the entry `start`.
     pub(crate) fn find_entries_from(&self, start: usize, path: &[u8]) -> Range<usize> {
         let start = self.find_partition(start, |other| other < path);
-        start..self.find_partition(start, |other| other == path)
+        let is_stage = |&index: &usize| self.find_path(index) == Some(path);
+        start..start + (start..).take_while(is_stage).count()
     }
 
     /// Returns the entries of all stages of `path`.
@@ -423,8 +428,12 @@ impl Index {
         file: &File,
         build_extensions: impl FnOnce() -> Result<Vec<Extension>>,
     ) -> Result<()> {
+        let write_entries = || {
+            let mut writer = file;
+            (self.content.chunks(WRITE_BYTES)).try_for_each(|chunk| writer.write_all(chunk))
+        };
         let ((extensions, result), hasher) = run_concurrently(
-            || (build_extensions(), file.write_all_at(&self.content, 0)),
+            || (build_extensions(), write_entries()),
             || Sha1::new_with_prefix(&*self.content),
         );
         result?;

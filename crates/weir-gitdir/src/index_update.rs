@@ -12,8 +12,8 @@ use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
 use rustix::fs::{AtFlags, statat};
 use weir_format::path::iterate_ancestors;
-use weir_format::{FileState, Id, validate_path};
-use weir_history::{Change, HistoryError, Tree};
+use weir_format::{FileState, validate_path};
+use weir_history::{Change, HistoryError};
 use weir_os::threads::map_parallel;
 
 use crate::barrier::DISCARDED_INDEX_FILE;
@@ -42,13 +42,13 @@ pub(crate) struct OldIndex {
 }
 
 /// The inputs of a new index that need no git object, so that they can be read while the trees are written.
-pub(crate) struct IndexBase {
+pub(crate) struct IndexBase<'a> {
     old_index: Index,
     rewritten_paths: BTreeSet<Vec<u8>>,
     scan: Scan,
     /// The files that the move has written, sorted by path.
-    changes: Vec<Change>,
-    /// The stat data of each of `changes`.
+    files: Vec<(&'a [u8], Option<FileState>)>,
+    /// The stat data of each of `files`.
     stats: Vec<Stat>,
 }
 
@@ -59,13 +59,13 @@ pub(crate) struct StagedFiles<'a> {
     conflict_stages: Vec<Replacement<'a>>,
 }
 
-impl IndexBase {
-    /// `old_id` is the manifest that was checked out with `old`.
+impl<'a> IndexBase<'a> {
+    /// `changes` are those of the move, as far as they are known.
     pub(crate) fn read(
         files: &Files,
         target: &Target<'_>,
         old: OldIndex,
-        old_id: Option<Id>,
+        changes: &'a [Change],
     ) -> Result<Self> {
         let old_index = old.index.or_else(|| {
             let (record, path) = (Record::default(), files.join(DISCARDED_INDEX_FILE));
@@ -76,18 +76,15 @@ impl IndexBase {
             )
             .ok()?
         });
-        // Without the old index, each file gets new stat data. A reclone may have dropped the old manifest.
-        let old_tree = (target.history).load_tree(old_id.filter(|_| old_index.is_some()));
-        let mut changes = old_tree.unwrap_or_default().diff(&load_head_tree(target)?);
-        changes.retain(|change| change.new.is_some());
         let scan = (target.scan_tree)()?;
-        let files = Vec::from_iter(changes.iter().map(|change| (&*change.path, change.new)));
+        let files = changes.iter().filter(|change| change.new.is_some());
+        let files = Vec::from_iter(files.map(|change| (&*change.path, change.new)));
         Ok(Self {
             stats: read_stats(target, &scan, &files, |path| scan.is_unchanged(path))?,
             old_index: old_index.map_or_else(|| Index::with_capacity(0), Ok)?,
             rewritten_paths: old.rewritten_paths,
             scan,
-            changes,
+            files,
         })
     }
 
@@ -166,24 +163,22 @@ impl IndexBase {
         staged_paths: &BTreeSet<&[u8]>,
         replacements: &mut [Replacement<'_>],
     ) -> Result<()> {
-        let mut known_rows = self.changes.iter().zip(&self.stats).peekable();
+        let mut known_rows = self.files.iter().zip(&self.stats).peekable();
         let mut others = Vec::new();
         for replacement in replacements.iter_mut().filter(|row| row.file.is_some()) {
             while known_rows
-                .next_if(|(change, _)| *change.path < *replacement.path)
+                .next_if(|((path, _), _)| *path < replacement.path)
                 .is_some()
             {}
-            match known_rows.next_if(|(change, _)| change.path == replacement.path) {
+            match known_rows.next_if(|((path, _), _)| *path == replacement.path) {
                 Some((_, &stat)) if !staged_paths.contains(replacement.path) => {
                     replacement.stat = stat
                 }
                 _ => others.push(replacement),
             }
         }
-        let (tree, merged_files) = (
-            load_head_tree(target)?,
-            BTreeMap::from_iter(target.merged_files.iter().copied()),
-        );
+        let tree = (target.history).load_tree(target.position.parents.first().copied())?;
+        let merged_files = BTreeMap::from_iter(target.merged_files.iter().copied());
         let find_file = |path| {
             merged_files
                 .get(path)
@@ -214,12 +209,6 @@ impl Scan {
             .binary_search_by(|other| other[..].cmp(path))
             .is_err()
     }
-}
-
-fn load_head_tree(target: &Target<'_>) -> Result<Tree> {
-    Ok(target
-        .history
-        .load_tree(target.position.parents.first().copied())?)
 }
 
 /// Gives `trees` the files of the new index, with the added files of `kept_state`, and writes their blobs.

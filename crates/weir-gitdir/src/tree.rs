@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_PATH_BYTES;
 use weir_format::path::iterate_ancestors;
 use weir_format::{FileState, Id};
-use weir_history::{History, SHA1_ID_LENGTH, Submodules, convert_submodule_id, find_submodules};
+use weir_history::{
+    Change, History, SHA1_ID_LENGTH, Submodules, convert_submodule_id, find_submodules,
+};
 
 use crate::error::convert_error;
 use crate::objects::{ObjectCache, hash_object};
@@ -314,14 +316,29 @@ impl<'a> TreeBuilder<'a> {
         id: Option<Id>,
         objects: &mut ObjectCache<'_>,
     ) -> Result<ObjectId> {
-        if let Some(&root_id) = id.and_then(|id| self.written_ids.get(&id)) {
-            self.root_id = root_id;
-        } else if id.is_none() {
-            self.root_id = HASH_KIND.empty_tree();
-        } else if id != self.manifest_id {
+        match id.map_or(Some(HASH_KIND.empty_tree()), |id| {
+            self.written_ids.get(&id).copied()
+        }) {
+            Some(root_id) => (self.root_id, self.manifest_id) = (root_id, id),
+            None => self.apply_changes(id, &self.list_changes(id)?, objects)?,
+        }
+        Ok(self.root_id)
+    }
+
+    /// Returns how the manifest `id` differs from the current one.
+    pub(crate) fn list_changes(&self, id: Option<Id>) -> Result<Vec<Change>> {
+        Ok(self.history.diff(self.manifest_id, id)?)
+    }
+
+    /// As [`Self::write_manifest_tree`], with the result of [`Self::list_changes`].
+    pub(crate) fn apply_changes(
+        &mut self,
+        id: Option<Id>,
+        changes: &[Change],
+        objects: &mut ObjectCache<'_>,
+    ) -> Result<()> {
+        if id != self.manifest_id {
             self.remove_submodules(objects)?;
-            let changes =
-                (self.history.load_tree(self.manifest_id)?).diff(&self.history.load_tree(id)?);
             self.set_files(
                 &Vec::from_iter(changes.iter().map(|change| (&*change.path, change.new))),
                 objects,
@@ -331,7 +348,7 @@ impl<'a> TreeBuilder<'a> {
         }
         self.manifest_id = id;
         self.written_ids.extend(id.map(|id| (id, self.root_id)));
-        Ok(self.root_id)
+        Ok(())
     }
 
     fn list_submodules(&self, id: Option<Id>) -> Result<Submodules> {

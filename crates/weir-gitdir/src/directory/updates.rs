@@ -68,22 +68,22 @@ impl GitDirectory {
         }
         (self.index_version, self.old_index.index) = (None, None);
 
-        let old_id = record
-            .position
-            .as_ref()
-            .and_then(|at| at.parents.first().copied());
+        let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
+        let mut trees = TreeBuilder::open(&record, target.history, &mut objects)?;
+        // The other commits are near this one.
+        let head_id = target.position.parents.first().copied();
+        let changes = &trees.list_changes(head_id)?;
         let (kept_state, needs_blobs) = (record.index.clone(), take(&mut record.has_lost_pack));
         let write_objects = || {
-            let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
-            let mut trees = TreeBuilder::open(&record, target.history, &mut objects)?;
+            trees.apply_changes(head_id, changes, &mut objects)?;
             let history =
                 write_history(files, &mut record, target, &old, &mut trees, &mut objects)?;
             let staged = (has_moved || needs_blobs)
                 .then(|| stage_files(target, &kept_state, &mut trees, &mut objects));
-            Ok((history, staged.transpose()?, trees, objects))
+            Ok((history, staged.transpose()?))
         };
-        let read_base = old_index.map(|old| move || IndexBase::read(files, target, old, old_id));
-        let ((history, staged, trees, mut objects), base) = run_beside(write_objects, read_base)?;
+        let read_base = old_index.map(|old| move || IndexBase::read(files, target, old, changes));
+        let ((history, staged), base) = run_beside(write_objects, read_base)?;
 
         let finish_pack = objects.detach_new_pack();
         let write_refs = || {

@@ -6,6 +6,7 @@
 
 use std::io;
 
+use bstr::ByteSlice;
 use foldhash::HashSet;
 use gix_hash::ObjectId;
 use parking_lot::Mutex;
@@ -76,8 +77,11 @@ fn list_directories<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Vec<Directo
     let mut directories = vec![create_directory(b"", b"")];
     let (mut current_index, mut ancestor_indexes) = (0, Vec::new());
     for entry in entries {
-        let (prefix, name) = split_path(entry.get_path());
-        if prefix != directories[current_index].prefix {
+        let path = entry.get_path();
+        // Most entries are in the directory of the previous one.
+        let name = path.strip_prefix(directories[current_index].prefix);
+        if name.is_none_or(|name| name.find_byte(b'/').is_some()) {
+            let (prefix, _) = split_path(path);
             while !prefix.starts_with(directories[current_index].prefix) {
                 current_index = ancestor_indexes.pop().expect("the root's prefix is empty");
             }
@@ -92,7 +96,7 @@ fn list_directories<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Vec<Directo
                 ancestor_indexes.push(std::mem::replace(&mut current_index, new_index));
             }
         }
-        if name == IGNORE_FILE_NAME {
+        if path[directories[current_index].prefix.len()..] == *IGNORE_FILE_NAME {
             directories[current_index].ignore_file_id = Some(entry.get_file().id);
         }
     }

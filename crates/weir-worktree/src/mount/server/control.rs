@@ -170,28 +170,32 @@ fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
             table.find_child(parent, name).filter(|_| is_found)
         }))
     };
-    let ids = resolve_paths(&volume.state.lock().table);
-    let is_linked = |table: &NodeTable, id| table.get(id).is_ok_and(|node| node.link_count > 0);
-    let list_ids = |table: &NodeTable| {
-        Vec::from_iter(
-            ids.iter()
-                .flatten()
-                .copied()
-                .filter(|&id| is_linked(table, id)),
-        )
-    };
-    // A file that is renamed meanwhile keeps these attributes, as after an `lstat`. A damaged one has none.
-    let state = volume
-        .lock_with_sizes(Requester(0), list_ids)
-        .unwrap_or_else(|_| volume.state.lock());
-    let read_stat = |id: NodeId| {
-        let node = state.table.get(id).ok()?;
+    let read_stat = |table: &NodeTable, id: NodeId| {
+        let node = table.get(id).ok()?;
         match node.content {
             Content::Stored(file, attributes) => Some((file, id, node.size?, attributes)),
             _ => None,
         }
     };
-    ids.iter().map(|&id| read_stat(id?)).collect()
+    let state = volume.state.lock();
+    let (mut stats, mut unsized_rows) = (Vec::with_capacity(paths.len()), Vec::new());
+    for (index, id) in resolve_paths(&state.table).into_iter().enumerate() {
+        stats.push(id.and_then(|id| read_stat(&state.table, id)));
+        unsized_rows.extend(id.filter(|_| stats[index].is_none()).map(|id| (index, id)));
+    }
+    drop(state);
+    let list_ids = |table: &NodeTable| {
+        let ids = unsized_rows.iter().map(|&(_, id)| id);
+        Vec::from_iter(ids.filter(|&id| table.get(id).is_ok_and(|node| node.link_count > 0)))
+    };
+    // A file that is renamed meanwhile keeps these attributes, as after an `lstat`. A damaged one has none.
+    let state = volume
+        .lock_with_sizes(Requester(0), list_ids)
+        .unwrap_or_else(|_| volume.state.lock());
+    for &(index, id) in &unsized_rows {
+        stats[index] = read_stat(&state.table, id);
+    }
+    stats
 }
 
 /// Has the leaf prepare a base near the manifest `id`, and links its files.
