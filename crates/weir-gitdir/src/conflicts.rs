@@ -87,6 +87,7 @@ pub(crate) fn list_conflict_stages<'a>(
                 file,
                 flags: Flags::from_stage(stage),
                 stat: Stat::default(),
+                min_index: 0,
             });
         }
     }

@@ -50,7 +50,9 @@ pub(crate) struct Index {
     /// Where each entry starts in `content`, and then where the last one ends.
     offsets: Vec<u32>,
     /// The entries that have flags, a stage, or no stat data.
-    irregular_indexes: Vec<usize>,
+    pub irregular_indexes: Vec<usize>,
+    /// No entry has a later ctime, in seconds.
+    pub max_change_time: u32,
 }
 
 /// An encoded entry.
@@ -64,6 +66,8 @@ pub(crate) struct Replacement<'a> {
     pub flags: Flags,
     /// git compares the content of a file whose stat data is zero.
     pub stat: Stat,
+    /// The search for the entries of `path` starts here.
+    pub min_index: usize,
 }
 
 fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
@@ -136,12 +140,7 @@ impl<'a> Entry<'a> {
         }
     }
 
-    /// Returns the seconds of the ctime.
-    pub(crate) fn get_change_time(self) -> u32 {
-        read_u32(self.0, 0).unwrap_or_default()
-    }
-
-    pub(crate) fn has_stat(self) -> bool {
+    fn has_stat(self) -> bool {
         self.0[..MODE_OFFSET] != [0; MODE_OFFSET]
     }
 }
@@ -189,6 +188,7 @@ impl Index {
             content,
             offsets: vec![HEADER_BYTES as u32],
             irregular_indexes: Vec::new(),
+            max_change_time: 0,
         })
     }
 
@@ -223,11 +223,13 @@ impl Index {
         let count = read_u32(&content, 8)? as usize;
         let mut offsets = Vec::with_capacity(count.min(content.len() / FIXED_ENTRY_BYTES) + 1);
         let (mut offset, mut irregular_indexes) = (HEADER_BYTES, Vec::new());
+        let mut max_change_time = 0;
         for index in 0..count {
             let entry = Entry::parse(&content[offset..])?;
             if entry.is_irregular() {
                 irregular_indexes.push(index);
             }
+            max_change_time = read_u32(entry.0, 0)?.max(max_change_time);
             offsets.push(offset as u32);
             offset += entry.0.len();
         }
@@ -236,6 +238,7 @@ impl Index {
             content,
             offsets,
             irregular_indexes,
+            max_change_time,
         };
         let extensions = index.iterate_extensions();
         let extension_bytes: usize = extensions.map(|(_, data)| 8 + data.len()).sum();
@@ -347,9 +350,12 @@ impl Index {
         let entries_end = self.offsets[self.get_entry_count()] as usize;
         let mut new = Self::with_capacity(entries_end + added_bytes.sum::<usize>())?;
         new.offsets.reserve(self.offsets.len() + replacements.len());
+        let change_times = replacements.iter().map(|row| row.stat.ctime.secs);
+        new.max_change_time = change_times.fold(self.max_change_time, u32::max);
         let (mut next_index, mut encoding) = (0, Vec::new());
         for replacement in replacements {
-            let replaced = self.find_entries_from(next_index, replacement.path);
+            let replaced =
+                self.find_entries_from(next_index.max(replacement.min_index), replacement.path);
             new.copy_entries(self, next_index..replaced.start);
             next_index = replaced.end;
             if let Some(file) = replacement.file {

@@ -22,6 +22,8 @@ pub(crate) struct IndexDiff<'a> {
     pub index: &'a Index,
     /// The tree's version of each path that differs or has a conflict, sorted by path.
     pub differences: Vec<(Vec<u8>, Option<GitFile>)>,
+    /// For each of `differences`, where the index has or would have its entries.
+    pub entry_indexes: Vec<usize>,
     /// The `TREE` extension of an index that equals the tree.
     pub tree_extension: Vec<u8>,
 }
@@ -189,9 +191,18 @@ impl Walker<'_, '_> {
         if index.has_entry(self.next_index, [&self.path, b""], file) {
             self.next_index += 1;
         } else {
-            self.next_index = index.find_entries_from(self.next_index, &self.path).end;
-            self.diff.differences.push((self.path.clone(), Some(file)));
+            self.add_difference(self.path.clone(), Some(file));
         }
+    }
+
+    fn add_difference(&mut self, path: Vec<u8>, file: Option<GitFile>) {
+        self.diff.entry_indexes.push(self.next_index);
+        self.next_index = self
+            .diff
+            .index
+            .find_entries_from(self.next_index, &path)
+            .end;
+        self.diff.differences.push((path, file));
     }
 
     /// Lists the next entries as absent from the tree, while `is_extra` accepts their path and `self.path`.
@@ -201,8 +212,7 @@ impl Walker<'_, '_> {
             .find_path(self.next_index)
             .filter(|path| is_extra(path, &self.path))
         {
-            self.next_index = index.find_entries_from(self.next_index, path).end;
-            self.diff.differences.push((path.to_vec(), None));
+            self.add_difference(path.to_vec(), None);
         }
     }
 }
@@ -252,6 +262,7 @@ impl<'a> IndexDiff<'a> {
         Self {
             index,
             differences: Vec::new(),
+            entry_indexes: Vec::new(),
             tree_extension: Vec::new(),
         }
     }
@@ -315,6 +326,7 @@ mod tests {
             }),
             flags: Flags::empty(),
             stat: Default::default(),
+            min_index: 0,
         });
         let index = Index::with_capacity(0)
             .unwrap()

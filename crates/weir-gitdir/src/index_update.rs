@@ -12,7 +12,7 @@ use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
 use rustix::fs::{AtFlags, statat};
 use weir_format::path::iterate_ancestors;
-use weir_format::{FileState, validate_path};
+use weir_format::{FileState, Id, validate_path};
 use weir_history::{Change, HistoryError};
 use weir_os::threads::map_parallel;
 
@@ -39,6 +39,8 @@ pub(crate) struct OldIndex {
     pub verifies_checksum: bool,
     /// The files that weir has written again with their checked-out content.
     pub rewritten_paths: BTreeSet<Vec<u8>>,
+    /// [`crate::WrittenFiles::diff`].
+    pub diff: Option<([Option<Id>; 2], Vec<Change>)>,
 }
 
 /// The inputs of a new index that need no git object, so that they can be read while the trees are written.
@@ -109,18 +111,10 @@ impl<'a> IndexBase<'a> {
                     .map(Entry::get_path),
             )
             .chain(staged.paths.iter().copied());
-        let mut rows = Vec::from_iter(
-            diff.differences
-                .iter()
-                .map(|(path, file)| (&path[..], *file)),
-        );
-        let difference_count = rows.len();
-        rows.extend(paths.filter_map(|path| Some((path, Some(diff.find_tree_entry(path)?)))));
-        if rows.len() > difference_count {
-            rows.sort_by_key(|&(path, _)| path);
-            rows.dedup_by_key(|&mut (path, _)| path);
-        }
-        let mut replacements = Vec::from_iter(rows.into_iter().map(|(path, file)| Replacement {
+        let differences = diff.differences.iter().zip(&diff.entry_indexes);
+        let rows = (differences.map(|((path, file), &index)| (&path[..], *file, index)))
+            .chain(paths.filter_map(|path| Some((path, Some(diff.find_tree_entry(path)?), 0))));
+        let mut replacements = Vec::from_iter(rows.map(|(path, file, min_index)| Replacement {
             path,
             file,
             flags: match file {
@@ -129,7 +123,12 @@ impl<'a> IndexBase<'a> {
                 _ => kept_state.get_flags(path),
             },
             stat: Stat::default(),
+            min_index,
         }));
+        if replacements.len() > diff.differences.len() {
+            replacements.sort_by_key(|row| row.path);
+            replacements.dedup_by_key(|row| row.path);
+        }
         self.fill_stats(target, &staged.paths, &mut replacements)?;
         if !staged.conflict_stages.is_empty() {
             replacements.extend(staged.conflict_stages);

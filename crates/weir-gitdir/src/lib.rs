@@ -45,13 +45,14 @@ mod submodules;
 mod tree;
 mod update;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
 
 pub use gix_index::entry::{Stat, stat::Time};
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
-use weir_history::{History, PickDirection};
+use weir_history::{Change, History, PickDirection};
 use weir_protocol::Tag;
 
 pub use self::buffer::release_idle_buffers;
@@ -97,6 +98,15 @@ pub struct Scan {
     pub changed_paths: Vec<Vec<u8>>,
     /// `None` unless a daemon answers the fsmonitor hook.
     pub snapshot: Option<MonitorSnapshot>,
+}
+
+/// What a command has done to the files of a working tree.
+#[derive(Default)]
+pub struct WrittenFiles {
+    /// The paths that it has written although the two manifests agree on them.
+    pub rewritten_paths: BTreeSet<Vec<u8>>,
+    /// Two manifests and their difference, if it has computed one.
+    pub diff: Option<([Option<Id>; 2], Vec<Change>)>,
 }
 
 type StatReader<'a> = dyn Fn(&[&[u8]]) -> Vec<Option<(FileState, Stat)>> + Sync + 'a;

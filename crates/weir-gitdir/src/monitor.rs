@@ -39,14 +39,7 @@ pub(crate) fn add_monitor_extensions(
         let data = encode_untracked_cache(files, target, directories, [old_index, index])?;
         extensions.push((*b"UNTR", data));
     }
-    let (mut dirty_indexes, mut newest_change_time) = (Vec::new(), 0);
-    for (number, entry) in index.iterate_entries().enumerate() {
-        if !entry.has_stat() || !entry.get_flags().is_empty() {
-            dirty_indexes.push(number);
-        }
-        newest_change_time = entry.get_change_time().max(newest_change_time);
-    }
-    let bitmap = encode_bitmap(&dirty_indexes);
+    let bitmap = encode_bitmap(&index.irregular_indexes);
     let monitor_state = [
         &2_u32.to_be_bytes()[..],
         snapshot.token.as_bytes(),
@@ -59,7 +52,7 @@ pub(crate) fn add_monitor_extensions(
     // git rewrites an index that has an mtime of the same second as an entry, since an edit in that second could leave
     // the stat data as it is. No edit can if every ctime is of an earlier second, as after a mounted tree's checkout.
     let next_second =
-        SystemTime::UNIX_EPOCH + Duration::from_secs(u64::from(newest_change_time) + 1);
+        SystemTime::UNIX_EPOCH + Duration::from_secs(u64::from(index.max_change_time) + 1);
     let is_unambiguous = usage.has_change_times && next_second <= scan.time;
     Ok(scan.time + Duration::from_secs(is_unambiguous.into()))
 }

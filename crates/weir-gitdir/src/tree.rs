@@ -274,7 +274,7 @@ pub(crate) struct TreeBuilder<'a> {
     history: &'a History,
     pub store: TreeStore,
     /// The manifest that `root_id` stands for, unless it has been edited since.
-    manifest_id: Option<Id>,
+    pub manifest_id: Option<Id>,
     pub root_id: ObjectId,
     /// The root trees that have been written, by manifest.
     written_ids: HashMap<Id, ObjectId>,
@@ -320,17 +320,12 @@ impl<'a> TreeBuilder<'a> {
             self.written_ids.get(&id).copied()
         }) {
             Some(root_id) => (self.root_id, self.manifest_id) = (root_id, id),
-            None => self.apply_changes(id, &self.list_changes(id)?, objects)?,
+            None => self.apply_changes(id, &self.history.diff(self.manifest_id, id)?, objects)?,
         }
         Ok(self.root_id)
     }
 
-    /// Returns how the manifest `id` differs from the current one.
-    pub(crate) fn list_changes(&self, id: Option<Id>) -> Result<Vec<Change>> {
-        Ok(self.history.diff(self.manifest_id, id)?)
-    }
-
-    /// As [`Self::write_manifest_tree`], with the result of [`Self::list_changes`].
+    /// As [`Self::write_manifest_tree`], given the `changes` from the current manifest to `id`.
     pub(crate) fn apply_changes(
         &mut self,
         id: Option<Id>,

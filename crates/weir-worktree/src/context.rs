@@ -35,8 +35,8 @@ pub struct TreeContext<'a> {
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
     /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
     pub warnings: Option<&'a (dyn Fn(Warning) + Sync)>,
-    /// Receives each path that an update writes although the two manifests agree on it.
-    pub rewritten_paths: Option<&'a Mutex<Vec<Vec<u8>>>>,
+    /// Receives what the update of the tree's `.git` needs to know of the files.
+    pub written_files: Option<&'a Mutex<weir_gitdir::WrittenFiles>>,
     /// Receives the duration of each stage.
     pub timings: Option<&'a StageTimings>,
 }
@@ -65,7 +65,7 @@ impl<'a> TreeContext<'a> {
             is_own_commit: &|_| false,
             progress: None,
             warnings: None,
-            rewritten_paths: None,
+            written_files: None,
             timings: None,
         }
     }

@@ -12,7 +12,7 @@ use crate::index_state::{IndexVersion, find_unfinished_command};
 use crate::record::Record;
 use crate::refs::{read_pseudoref, read_squashed_commit};
 use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
-use crate::{IndexState, Result};
+use crate::{IndexState, Result, WrittenFiles};
 
 impl GitDirectory {
     /// Makes [`Self::get_index_state`] current. The result is kept on disk if `is_durable`, since a pending update
@@ -64,12 +64,13 @@ impl GitDirectory {
 
     /// Frees the index that [`Self::read_index`] has kept for an update. Call it when a command ends.
     pub fn release_index(&mut self) {
-        self.old_index.index = None;
+        (self.old_index.index, self.old_index.diff) = (None, None);
     }
 
-    /// Makes the next index have new stat data for `paths`, whose files weir has written with their checked-out content.
-    pub fn mark_rewritten(&mut self, paths: Vec<Vec<u8>>) {
-        self.old_index.rewritten_paths.extend(paths);
+    /// Tells the next update what a command has written.
+    pub fn add_written_files(&mut self, files: WrittenFiles) {
+        self.old_index.rewritten_paths.extend(files.rewritten_paths);
+        self.old_index.diff = files.diff.or(self.old_index.diff.take());
     }
 
     /// Returns what the last [`Self::read_index`] found.

@@ -60,7 +60,7 @@ impl GitDirectory {
         let old = read_old_state(files, &barrier, &record, has_moved)?;
         // Unless the tree has moved, git keeps its index.
         let has_moved = has_moved || !barrier.locate_previous(GuardedFile::Index)?.try_exists()?;
-        let mut old_index = None;
+        let (mut old_index, diff) = (None, self.old_index.diff.take());
         if has_moved {
             // If the process dies after it has saved `record`, the next update must not keep the old index.
             barrier.discard_index()?;
@@ -72,7 +72,10 @@ impl GitDirectory {
         let mut trees = TreeBuilder::open(&record, target.history, &mut objects)?;
         // The other commits are near this one.
         let head_id = target.position.parents.first().copied();
-        let changes = &trees.list_changes(head_id)?;
+        let changes = &match diff {
+            Some((ids, changes)) if ids == [trees.manifest_id, head_id] => changes,
+            _ => target.history.diff(trees.manifest_id, head_id)?,
+        };
         let (kept_state, needs_blobs) = (record.index.clone(), take(&mut record.has_lost_pack));
         let write_objects = || {
             trees.apply_changes(head_id, changes, &mut objects)?;

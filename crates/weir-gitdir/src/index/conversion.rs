@@ -163,6 +163,7 @@ impl Index {
             file: Some(*file),
             flags: entry.get_flags(),
             stat: entry.get_stat(),
+            min_index: 0,
         }));
         Ok(Self::with_capacity(0)?.splice(&replacements)?)
     }

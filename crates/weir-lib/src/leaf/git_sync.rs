@@ -176,15 +176,15 @@ pub(super) fn run_synchronized<T>(
             session,
         )?);
     }
-    let rewritten_paths = parking_lot::Mutex::default();
+    let written_files = parking_lot::Mutex::default();
     let result = operation(weir_worktree::TreeContext {
         git: git.as_ref(),
-        rewritten_paths: Some(&rewritten_paths),
+        written_files: Some(&written_files),
         ..tree_context
     });
     drop(git);
     if let Some(directory) = &mut *guard {
-        directory.mark_rewritten(rewritten_paths.into_inner());
+        directory.add_written_files(written_files.into_inner());
     }
     if access.changes_tree() && result.is_ok() {
         let position = build_position(&tree.get_last_state());

@@ -221,8 +221,11 @@ pub(crate) fn apply_update(
         prefetched,
         log,
     };
-    if let Some(paths) = context.rewritten_paths {
-        paths.lock().extend(update.overrides.keys().cloned());
+    if let Some(files) = context.written_files {
+        files
+            .lock()
+            .rewritten_paths
+            .extend(update.overrides.keys().cloned());
     }
     Arc::clone(&tree.kind).execute_update(tree, plain_context, planned)?;
     Ok(plan.count_changed_files())
