@@ -17,6 +17,9 @@ The entry goes into the ledger of check results, as locks do. That ledger and th
 the leader runs a delayed landing of the fork. That follows every landing that was decided without the entry, and its two outcomes, refused or already landed, are the answer. So the request is a
 fourth kind of landing, and needs no new response.
 
+The model (`quick/cancellation`) holds for that rule through two elections. It fails in 7 steps for each simpler answer: without an entry, when the entry commits, and after the proposed landings have committed too.
+In the last, a job that decided before the entry proposes after it.
+
 ## What stays
 
 The plan was to delete the leader's catch-up before a delayed landing. Leaves of 0.5.0, and closes that a later `weir push` sends, request no cancellation, so they would have lost what they have. It stays.

@@ -25,7 +25,7 @@ It is counted for one handoff on an otherwise idle machine, from measured parts.
 | `git status` | 31 | 43 | Stock git with every index extension, and a hook that answers at once |
 | **The handoff** | **69** | **123** | |
 
-The searches set a second limit. A machine has 6.5 a minute, and one of plain, cached files takes about a second of CPU time. So even then one handoff in ten shares its cores with a search.
+The searches set a second limit. A machine has 6.5 a minute, and one of plain, cached files takes both cores for 0.45 s. So even then one handoff in twenty shares its cores with a search.
 
 ## The first table: before the untracked cache
 

@@ -5,6 +5,7 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
+mod cancellation;
 mod epochs;
 mod landing;
 mod recovery;
@@ -22,5 +23,6 @@ pub fn run_checks(prefixes: &[String], thread_count: usize) -> Summary {
     tips::run_checks(&mut runner);
     epochs::run_checks(&mut runner);
     removal::run_checks(&mut runner);
+    cancellation::run_checks(&mut runner);
     runner.summary
 }

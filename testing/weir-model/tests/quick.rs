@@ -58,3 +58,8 @@ fn test_tip_rules_hold_and_their_variants_fail() {
 fn test_rules_for_epochs_and_removals_hold_and_their_variants_fail() {
     assert_expected_outcomes(&["epochs", "removal"], 8);
 }
+
+#[test]
+fn test_cancellation_is_answered_only_after_every_earlier_landing() {
+    assert_expected_outcomes(&["cancellation"], 4);
+}
