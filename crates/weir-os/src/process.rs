@@ -3,7 +3,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
@@ -29,27 +28,39 @@ fn exchange_umask() -> u32 {
     umask.bits()
 }
 
+/// Is set for a process that is to detach itself. A command that clears its environment must set it.
+pub const DETACH_VARIABLE: &str = "WEIR_DETACH";
+
 /// Builds a command that runs this executable in a new session, with no stdin, and without the caller's
 /// current directory or descriptors: an inherited pipe would keep whoever reads it waiting.
+///
+/// The child detaches itself. With `pre_exec` the standard library would fork instead of calling posix_spawn(3), and so
+/// stall every thread of a large daemon (journal/design/many-trees.md).
 pub fn build_detached_command() -> io::Result<Command> {
     let mut command = Command::new(find_executable()?);
     command.current_dir("/").stdin(Stdio::null());
-    // SAFETY: between fork and exec, the closure makes three system calls and allocates nothing.
-    unsafe {
-        command.pre_exec(|| {
-            rustix::process::setsid()?;
-            unblock_signals();
-            // Kernels before 5.11 lack this call, and the descriptors are then inherited.
-            libc::syscall(
-                libc::SYS_close_range,
-                3,
-                libc::c_uint::MAX,
-                libc::CLOSE_RANGE_CLOEXEC,
-            );
-            Ok(())
-        });
-    }
+    command.env(DETACH_VARIABLE, "1");
     Ok(command)
+}
+
+/// Completes the start of a process from [`build_detached_command`].
+///
+/// # Safety
+///
+/// The process must have no other thread, and must have opened no descriptor.
+pub unsafe fn detach_if_requested() {
+    if std::env::var_os(DETACH_VARIABLE).is_none() {
+        return;
+    }
+    // SAFETY: no other thread reads the environment, and no value owns an inherited descriptor.
+    unsafe {
+        std::env::remove_var(DETACH_VARIABLE);
+        // Kernels before 5.9 lack this call, and the descriptors then stay open.
+        libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, 0);
+    }
+    // It fails only for the leader of a process group, which a new child is not.
+    let _ = rustix::process::setsid();
+    unblock_signals();
 }
 
 /// Returns the path that this process was started from, which holds a newer build after an upgrade.

@@ -27,6 +27,8 @@ use weir_lib::ApiResult;
 use crate::arguments::{Arguments, Command};
 
 fn main() -> ExitCode {
+    // SAFETY: this is the first statement.
+    unsafe { weir_os::process::detach_if_requested() };
     process::initialize_signals();
     let command_line: Vec<OsString> = std::env::args_os().collect();
     let result = Arguments::command()

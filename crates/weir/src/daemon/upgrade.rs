@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use weir_lib::background::start_command;
 use weir_lib::location::Location;
 use weir_lib::{ApiError, ApiResult, Context, ErrorCode, PathContext};
-use weir_os::process::build_detached_command;
+use weir_os::process::{DETACH_VARIABLE, build_detached_command};
 use weir_sync::Release;
 
 use super::peer::PeerCredentials;
@@ -79,6 +79,7 @@ pub(super) fn replace_daemon(
     });
     let mut command = build_detached_command()?;
     command.env_clear().envs(variables).args(["daemon", "run"]);
+    command.env(DETACH_VARIABLE, "1");
     // The old daemon stops even if this command's `--timeout` ends first, so the new one must outwait it.
     let timeout = context.get_timeout().max(super::server::DRAIN_TIMEOUT * 3);
     command.args(["--timeout", &timeout.as_secs_f64().to_string()]);
