@@ -17,4 +17,5 @@ pub mod machine;
 mod observer;
 mod process;
 pub mod record;
+mod sandbox;
 mod tree;

@@ -21,6 +21,7 @@ use crate::load::{backup, duplicate, events};
 use crate::observer::{Observer, parse_manifest};
 use crate::process::Process;
 use crate::record::{Event, Expectation, Id, Role};
+use crate::sandbox::{self, TREE_TOKEN_PREFIX};
 use crate::tree::{STORM_PREFIX, Tree, is_mounted_tree};
 
 /// The roles of a machine's leaves, in order. The second takes its feed from the first, as a relay.
@@ -70,6 +71,10 @@ pub struct LeafOptions {
     /// Make every other working tree a mounted one
     #[arg(long = "mount")]
     pub has_mounted_trees: bool,
+    /// Give the added working trees of every other leaf tokens of their own. The client configuration must be in the
+    /// cluster's directory
+    #[arg(long = "tree-tokens")]
+    pub has_tree_tokens: bool,
 }
 
 /// The clients of the hubs.
@@ -93,10 +98,35 @@ pub(crate) struct Leaf {
     role: Role,
     /// The first is the leaf's own directory.
     pub worktrees: Vec<PathBuf>,
+    /// Whether the others have tokens of their own.
+    has_tree_tokens: bool,
     log_path: PathBuf,
 }
 
 impl Leaf {
+    fn list_token_trees(&self) -> &[PathBuf] {
+        if self.has_tree_tokens {
+            &self.worktrees[1..]
+        } else {
+            &[]
+        }
+    }
+
+    /// Adds the trees with their own tokens that do not exist yet. Only a daemon can do so.
+    fn add_token_trees(&self, operator: &Cli, revision: &str) -> Result<()> {
+        let trees = self.list_token_trees().iter();
+        let directories = Vec::from_iter(trees.filter(|directory| !directory.exists()));
+        if directories.is_empty() {
+            return Ok(());
+        }
+        self.cli.run_with_retries(&["daemon", "start"])?;
+        let result = directories.into_iter().try_for_each(|directory| {
+            sandbox::create_token(operator, directory)?;
+            sandbox::add_tree(&self.cli, directory, revision)
+        });
+        result.and(self.stop_processes())
+    }
+
     /// Kills the daemon if it runs, and starts another.
     pub(crate) fn start_daemon(&self) -> Result<()> {
         let mut daemon = self.daemon.lock();
@@ -118,12 +148,12 @@ impl Leaf {
         }
         *self.daemon.lock() = None;
         self.stop_daemon_of_mounts();
-        Ok(())
+        sandbox::unmount_trees(&self.cli, self.list_token_trees())
     }
 
     /// Stops the daemon that a mounted tree's server starts when the leaf has none.
     fn stop_daemon_of_mounts(&self) {
-        if self.worktrees.iter().any(|path| is_mounted_tree(path)) {
+        if self.has_tree_tokens || self.worktrees.iter().any(|path| is_mounted_tree(path)) {
             let _ = self.cli.run_command(10, &["daemon", "stop"]);
         }
     }
@@ -158,7 +188,9 @@ impl LeafMachine {
             options.binary.canonicalize()?,
             options.directory.canonicalize()?,
         );
-        let client_config = client_config.canonicalize()?.display().to_string();
+        let client_config = client_config.canonicalize()?;
+        let operator = Cli::new(&binary, &client_config.with_file_name(""), "operator");
+        let client_config = client_config.display().to_string();
         let get_name = |index: u64| format!("leaf-{}-{index}", options.machine_index);
         let (relay, storm_glob) = (
             directory.join(get_name(0)).display().to_string(),
@@ -197,23 +229,27 @@ impl LeafMachine {
             if !cli.directory.exists() {
                 Cli::new(&binary, &directory, &name).run_with_retries(&arguments)?;
             }
+            let has_tree_tokens = options.has_tree_tokens && index % 2 == 1;
             let mut worktrees = vec![cli.directory.clone()];
             for worktree_index in 1..options.worktree_count + u64::from(role == Role::FullLeaf) {
                 let worktree = directory.join(format!("{name}-worktree-{worktree_index}"));
-                if !worktree.exists() {
+                if !has_tree_tokens && !worktree.exists() {
                     let should_mount = options.has_mounted_trees && worktree_index % 2 == 1;
                     add_worktree(&cli, &worktree, &root, should_mount)?;
                 }
                 worktrees.push(worktree);
             }
             let log_path = log_directory.join(format!("{name}.log"));
-            leaves.push(Leaf {
+            let leaf = Leaf {
                 cli,
                 daemon: Mutex::new(None),
                 role,
                 worktrees,
+                has_tree_tokens,
                 log_path,
-            });
+            };
+            leaf.add_token_trees(&operator, &root)?;
+            leaves.push(leaf);
         }
         Ok(Self {
             leaves,
@@ -243,6 +279,7 @@ impl LeafMachine {
             observer.poll_node(&mut drop);
         }
         leaf.start_daemon()?;
+        (leaf.list_token_trees().iter()).try_for_each(|path| sandbox::wait_until_mounted(path))?;
         let options = &self.options;
         let local_agent_count = options.leaf_count * options.worktree_count;
         let outcome = thread::scope(|scope| {
@@ -255,10 +292,13 @@ impl LeafMachine {
                     commit_interval: 60_000 * local_agent_count / options.commits_per_minute,
                     large_file_interval: options.large_file_interval,
                 };
-                let cli = Cli {
+                let mut cli = Cli {
                     directory: directory.clone(),
                     ..leaf.cli.clone()
                 };
+                if leaf.list_token_trees().contains(directory) {
+                    cli.author = sandbox::get_token_name(directory);
+                }
                 scope.spawn(move || {
                     if leaf.role == Role::MainLeaf || worktree_index == options.worktree_count {
                         LandingAgent::new(session, cli, &self.hubs, schedule.agent_index)
@@ -403,8 +443,19 @@ fn observe_hub(
             }
         });
         Observer::new(session, hub, Role::Hub).run(move |manifest| {
+            let [author, pushed_by] =
+                ["author", "pushed_by"].map(|field| manifest[field].as_str().map(str::to_owned));
             match parse_manifest(manifest) {
                 Ok((full_id, manifest)) => {
+                    let mut names = author.iter().chain(&pushed_by);
+                    if names.any(|name| name.starts_with(TREE_TOKEN_PREFIX)) {
+                        session.recorder.record_event(Event::Pusher {
+                            node: hub.name.clone(),
+                            id: manifest.id,
+                            author: author.unwrap_or_default(),
+                            pushed_by,
+                        });
+                    }
                     let _ = sender.send((full_id, manifest.id));
                     if listed.lock().insert(manifest.id) {
                         session.recorder.record_event(Event::Manifest(manifest));

@@ -215,6 +215,13 @@ pub enum Event {
     LeafMachine { index: u64, count: u64 },
     /// A hub listed this header.
     Manifest(Manifest),
+    /// A hub listed a manifest whose author or pusher is the token of a working tree.
+    Pusher {
+        node: String,
+        id: Id,
+        author: String,
+        pushed_by: Option<String>,
+    },
     /// A timeline, as its difference from the ids that the observer already knew. Only a complete listing
     /// has `absent` ids.
     Listing {

@@ -18,6 +18,8 @@ fn every_promise_holds_under_faults_with_mounted_trees() {
 }
 
 fn check_promises(has_mounted_trees: bool) {
+    let has_tree_tokens =
+        has_mounted_trees && weir_os::confinement::check_confinement_is_supported().is_ok();
     let directory = tempfile::tempdir().unwrap();
     let leaves = LeafOptions {
         binary: env!("CARGO_BIN_EXE_weir").into(),
@@ -29,6 +31,7 @@ fn check_promises(has_mounted_trees: bool) {
         commits_per_minute: 300,
         large_file_interval: 50,
         has_mounted_trees,
+        has_tree_tokens,
     };
     let result = run_local(LocalOptions {
         leaves,
@@ -40,6 +43,10 @@ fn check_promises(has_mounted_trees: bool) {
         Ok(report) if report.violations.is_empty() => report,
         _ => panic!("the history is in {:?}: {result:#?}", directory.keep()),
     };
+    assert_eq!(
+        report.counts.contains_key("compared_pushers"),
+        has_tree_tokens
+    );
     for count in [
         "compared_trees",
         "inspected_disks",

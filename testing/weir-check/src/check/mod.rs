@@ -13,6 +13,7 @@ mod landing;
 mod landing_tests;
 mod mainline;
 mod pull;
+mod pusher;
 #[cfg(test)]
 mod tests;
 mod token;
@@ -80,6 +81,7 @@ pub fn check_records(records: Vec<Record>, clock_error: Time) -> Report {
     convergence::check_convergence(&history, &mainline, &mut report);
     landing::check_landings(&history, &mainline, &mut report);
     pull::check_pulls(&history, &mut report);
+    pusher::check_pushers(&history, &mut report);
     token::check_tokens(&history, &mut report);
     backup::check_backups(&history, &mut report);
     count_operations(&history, &mut report);

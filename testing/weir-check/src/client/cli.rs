@@ -23,6 +23,7 @@ pub(crate) struct Cli {
     pub directory: PathBuf,
     /// The node that the commands act on.
     pub node: String,
+    pub author: String,
 }
 
 impl Cli {
@@ -31,6 +32,7 @@ impl Cli {
             binary: binary.to_owned(),
             directory: directory.to_owned(),
             node: node.to_owned(),
+            author: node.to_owned(),
         }
     }
 
@@ -40,7 +42,7 @@ impl Cli {
         command
             .current_dir(&self.directory)
             .args(arguments)
-            .env("WEIR_AUTHOR", &self.node);
+            .env("WEIR_AUTHOR", &self.author);
         command.env_remove("WEIR_TOKEN");
         command
     }

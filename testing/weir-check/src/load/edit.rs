@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 
+use crate::sandbox::has_own_token;
 use crate::tree::{Mode, SOURCE_FILE_COUNT, Tree, generate_text, get_source_path, is_mounted_tree};
 
 const LARGE_FILE: &str = "data/large.bin";
@@ -84,7 +85,7 @@ pub(super) fn overwrite_byte(
     let offset = random.random_range(0..content.len());
     content[offset] ^= 1;
     // A link or a rename cannot cross the boundary of a mount.
-    let outside_path = if is_mounted_tree(directory) {
+    let outside_path = if is_mounted_tree(directory) || has_own_token(directory) {
         directory.join("outside")
     } else {
         directory.with_extension("outside")

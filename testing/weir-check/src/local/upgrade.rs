@@ -322,6 +322,7 @@ pub fn run_upgrade(options: UpgradeOptions) -> Result<UpgradeReport> {
         commits_per_minute: 300,
         large_file_interval: 50,
         has_mounted_trees: options.has_mounted_trees,
+        has_tree_tokens: false,
     };
     let api_options = &ApiOptions {
         binary: operator.binary.clone(),

@@ -1,4 +1,4 @@
-//! The checks of P1 to P5.
+//! The checks of P1 to P5, and of I16.
 
 use super::*;
 
@@ -304,4 +304,26 @@ fn heal_time_is_that_of_the_slowest_node() {
     );
     let report = check_with(build_third_commit([50, 70, 90]).into_iter().chain([heal]));
     assert_eq!(report.heal_milliseconds, [Some(30)]);
+}
+
+#[test]
+fn i16_requires_the_token_of_the_commits_own_tree() {
+    let build_pusher = |author: &str, pushed_by: Option<&str>| {
+        let event = Event::Pusher {
+            node: "hub-1".into(),
+            id: CHILD,
+            author: author.into(),
+            pushed_by: pushed_by.map(String::from),
+        };
+        [(50, event)]
+    };
+    assert_violations(build_pusher("tree-1", Some("tree-1")), &[]);
+    for (author, pushed_by) in [
+        ("tree-1", Some("tree-2")),
+        ("tree-1", Some("leaf")),
+        ("tree-1", None),
+        ("leaf", Some("tree-1")),
+    ] {
+        assert_violations(build_pusher(author, pushed_by), &["I16.wrong_pusher"]);
+    }
 }
