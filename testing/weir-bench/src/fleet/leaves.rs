@@ -10,12 +10,15 @@ use clap::Args;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
-use weir_node::{ClientConfig, write_private_file};
+use weir_node::provision::generate_token;
+use weir_node::{AdminConfig, ClientConfig, write_private_file};
+use weir_sync::{Access, AdminChange, AdminKey};
 
 use super::TreeOptions;
 use super::git_status::read_git_status;
 use super::socket::SocketClient;
-use crate::process::{Weir, get_text};
+use crate::connection::Connection;
+use crate::process::Weir;
 use crate::statistics::to_milliseconds;
 
 const STATE_FILE_NAME: &str = "leaves.json";
@@ -125,7 +128,7 @@ impl Leaves {
     /// Clones the leaves, adds the working trees of shared ones, and leaves the daemons running.
     pub(super) fn create(&mut self) -> Result<()> {
         if self.has_tree_tokens {
-            (0..self.options.agents).try_for_each(|index| self.create_token(index))?;
+            self.create_tokens()?;
         }
         self.clone_durations_ms = (0..self.options.count_leaves())
             .into_par_iter()
@@ -143,25 +146,30 @@ impl Leaves {
         self.sync_file_system()
     }
 
-    /// Writes the token of an agent's trees. Without the cluster's directory, that is the leaf's own.
-    fn create_token(&self, agent_index: usize) -> Result<()> {
-        let cluster_directory = self.client_config.with_file_name("");
-        let token = if cluster_directory.join("admin.toml").exists() {
-            let name = format!(
-                "{}-{:08x}",
-                self.get_author(agent_index),
-                rand::random::<u32>()
-            );
-            let arguments = ["token", "create", &name, "--directory", "."];
-            let document = Weir::find()?.run(&cluster_directory, &arguments)?;
-            get_text(&document, "token")?.to_owned()
-        } else {
-            ClientConfig::load(&self.client_config)?.token
+    /// Writes the token of each agent's trees. Without the cluster's directory, that is the leaf's own.
+    /// All go in one push, since `token create` takes 0.1 s and locks the directory.
+    fn create_tokens(&self) -> Result<()> {
+        let write_token = |index, secret: &str| {
+            write_private_file(&self.get_token_path(index), secret.as_bytes())
         };
-        Ok(write_private_file(
-            &self.get_token_path(agent_index),
-            token.as_bytes(),
-        )?)
+        let admin_path = self.client_config.with_file_name("admin.toml");
+        if !admin_path.exists() {
+            let secret = ClientConfig::load(&self.client_config)?.token;
+            return Ok((0..self.options.agents).try_for_each(|index| write_token(index, &secret))?);
+        }
+        let admin = AdminConfig::load(&admin_path)?;
+        let key = AdminKey::from_seed(&admin.admin_private_key);
+        let mut records = Vec::new();
+        for index in 0..self.options.agents {
+            let name = format!("{}-{:08x}", self.get_author(index), rand::random::<u32>());
+            let (token, secret) = generate_token(&name, Access::Write, None);
+            write_token(index, &secret)?;
+            records.push(key.sign_change(&AdminChange::AddToken(token))?);
+        }
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let connection = Connection::open(&admin.client, &admin.client.hubs[0]).await?;
+            connection.push(&records).await
+        })
     }
 
     fn get_token_path(&self, agent_index: usize) -> PathBuf {
