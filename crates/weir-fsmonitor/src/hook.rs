@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use std::{env, fs, io, sync, thread};
 
 use crate::index::CachedPaths;
+use crate::mounts::read_mounts;
 use crate::protocol::{REPLY_TIMEOUT, Reply, Request, SOCKET_NAME, encode_identity};
 
 /// git invalidates the listing of a directory only for a name in it, which need not exist.
@@ -76,7 +77,7 @@ fn query_daemon(token: &[u8]) -> io::Result<Vec<u8>> {
         token,
         root_identity: &encode_identity(root.dev(), root.ino()),
         root_path: &env::current_dir()?.into_os_string().into_vec(),
-        mount_table: &fs::read("/proc/self/mountinfo")?,
+        mount_table: &read_mounts(Path::new("."))?,
     };
     let mut stream = UnixStream::connect(Path::new(".weir").join(SOCKET_NAME))?;
     stream.write_all(&request.encode())?;

@@ -8,10 +8,12 @@
 
 mod hook;
 mod index;
+mod mounts;
 pub mod protocol;
 
 pub use self::hook::run_hook;
 pub use self::index::UntrackedHeader;
+pub use self::mounts::read_mounts;
 
 /// The executable that calls [`run_hook`].
 pub const PROGRAM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fsmonitor"));

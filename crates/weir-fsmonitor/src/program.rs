@@ -2,6 +2,7 @@
 
 mod hook;
 mod index;
+mod mounts;
 mod protocol;
 
 fn main() -> std::process::ExitCode {

@@ -20,7 +20,7 @@ pub struct Request<'a> {
     pub root_identity: &'a [u8],
     /// The canonical path of the root.
     pub root_path: &'a [u8],
-    /// The text of `/proc/self/mountinfo`.
+    /// The lines of `/proc/self/mountinfo` that concern the root.
     pub mount_table: &'a [u8],
 }
 

@@ -81,10 +81,9 @@ impl NestedContent {
 
 /// Returns the mount points below the mounted tree at `root`, except its own.
 fn list_mount_points(root: &Path) -> Result<Vec<PathBuf>> {
-    let table_path = Path::new("/proc/thread-self/mountinfo");
-    let text = fs::read(table_path).at_path("read", table_path)?;
+    let text = weir_fsmonitor::read_mounts(root).at_path("list the mounts in", root)?;
     let table = MountTable::parse(&text).ok_or(io::Error::from(ErrorKind::InvalidData));
-    let table = table.at_path("read", table_path)?;
+    let table = table.at_path("list the mounts in", root)?;
     let is_foreign = |path: &&Path| !["", METADATA_DIRECTORY].map(Path::new).contains(path);
     let paths = table.iterate_mount_points(root).filter(is_foreign);
     Ok(paths.map(|path| root.join(path)).collect())

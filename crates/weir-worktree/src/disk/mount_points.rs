@@ -1,7 +1,7 @@
 //! Lists the mount points below the root of a tree, from the mount table.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
@@ -40,21 +40,18 @@ impl Disk {
         }
         *cached_table = None;
         let table_path = Path::new(MOUNT_TABLE_PATH);
-        let mut file = File::open(table_path).at_path("open", table_path)?;
-        let mount_points = self
-            .read_mount_points(&mut file)
-            .at_path("read", table_path)?;
+        let file = File::open(table_path).at_path("open", table_path)?;
+        let mount_points = self.read_mount_points().at_path("read", table_path)?;
         if mount_points.is_empty() && self.file_system == FileSystem::MountedTree {
             *cached_table = Some(file);
         }
         Ok(mount_points)
     }
 
-    fn read_mount_points(&self, table_file: &mut File) -> io::Result<Scope> {
-        let mut text = Vec::new();
-        table_file.read_to_end(&mut text)?;
-        let root_path = fs::read_link(format!("/proc/thread-self/fd/{}", self.root.as_raw_fd()))?;
-        select_mount_points(&text, &root_path)
+    fn read_mount_points(&self) -> io::Result<Scope> {
+        let link_path = format!("/proc/thread-self/fd/{}", self.root.as_raw_fd());
+        let text = weir_fsmonitor::read_mounts(Path::new(&link_path))?;
+        select_mount_points(&text, &fs::read_link(link_path)?)
     }
 }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::process::Pid;
+use weir_fsmonitor::read_mounts;
 use weir_lib::location::FileIdentity;
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
 use weir_node::LEAF_DIRECTORY;
@@ -216,13 +217,18 @@ fn read_mount_tables(
     }))
 }
 
-/// Returns the mounts that the client of `connection` sees.
-pub(super) fn read_client_mount_table(connection: &Connection) -> ApiResult<MountTable> {
+/// Returns the mounts that the client of `connection` sees. With `directory`, those elsewhere may be absent.
+pub(super) fn read_client_mount_table(
+    connection: &Connection,
+    directory: Option<&Path>,
+) -> ApiResult<MountTable> {
     let process_directory = connection.read_peer()?.pid.and_then(find_process_directory);
-    parse_mount_table(&read_client_mounts(
-        process_directory.as_deref(),
-        connection,
-    )?)
+    parse_mount_table(&match (process_directory.as_deref(), directory) {
+        (Some(path), Some(directory)) if has_own_view(path) => {
+            read_mounts(directory).with_path(directory)?
+        }
+        (path, _) => read_client_mounts(path, connection)?,
+    })
 }
 
 fn read_client_mounts(

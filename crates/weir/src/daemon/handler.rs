@@ -179,7 +179,7 @@ impl RequestHandler {
         });
         let tree = tree.transpose()?;
         if let Some(tree) = tree.as_ref().filter(|_| sandbox_client.is_none()) {
-            *sandbox_client = Some(SandboxClient::admit(connection, tree)?);
+            *sandbox_client = Some(SandboxClient::admit(connection, request, tree)?);
         }
         let sandbox = sandbox_client.as_ref().zip(tree.as_deref());
         let command = sandbox.map(|(client, tree)| tree.begin_command(&client.thread));

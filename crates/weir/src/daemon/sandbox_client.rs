@@ -68,13 +68,19 @@ pub(super) fn check_operation(operation: &str) -> ApiResult<()> {
 }
 
 impl SandboxClient {
-    /// Confines the current thread, which serves `connection`, to `tree`.
-    pub(super) fn admit(connection: &Arc<Connection>, tree: &SandboxedTree) -> ApiResult<Self> {
+    /// Confines the current thread, which serves `connection`, to `tree`. `request` is its first.
+    pub(super) fn admit(
+        connection: &Arc<Connection>,
+        request: &Request,
+        tree: &SandboxedTree,
+    ) -> ApiResult<Self> {
         if tree.needs_mounting() {
             tree.mount()?;
         }
+        let is_at_export = (request.tree.as_deref()).is_none_or(|path| path == tree.directory);
+        let directory = is_at_export.then_some(&*tree.directory);
         Ok(Self {
-            mount_table: read_client_mount_table(connection)?,
+            mount_table: read_client_mount_table(connection, directory)?,
             thread: tree.confine_thread()?,
         })
     }

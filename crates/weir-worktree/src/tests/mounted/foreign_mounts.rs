@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
+use weir_os::mount_table::MountTable;
 
 use super::run_mounted;
 use crate::Error;
@@ -144,4 +145,40 @@ fn only_a_mount_below_a_plain_tree_makes_its_watcher_examine_every_file() {
     watch_files(&mut fixture, 0);
     drop(mount);
     assert_eq!(fixture.get_status_lines(), ["modified volume/file"]);
+}
+
+#[test]
+fn a_large_mount_table_is_read_only_below_the_tree() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("a volume/file", "old")]);
+        let volume = create_volume(&["file"]);
+        let others = tempfile::tempdir().unwrap();
+        let _other_mounts = Vec::from_iter((0..150).map(|index| {
+            let path = others.path().join(format!("{index:0250}"));
+            fs::create_dir(&path).unwrap();
+            BindMount::create(volume.path(), path)
+        }));
+        let mount_point = fixture.get_path("a volume");
+        let _mount = BindMount::create(volume.path(), mount_point.clone());
+        mount_remount(&mount_point, MountFlags::BIND | MountFlags::RDONLY, "").unwrap();
+        fs::write(volume.path().join("file"), "edited").unwrap();
+        assert_eq!(fixture.get_status_lines().len(), 1);
+
+        let root = mount_point.parent().unwrap();
+        let text = weir_fsmonitor::read_mounts(root).unwrap();
+        let whole_text = fs::read("/proc/thread-self/mountinfo").unwrap();
+        let [table, whole_table] =
+            [&text, &whole_text].map(|text| MountTable::parse(text).unwrap());
+        assert!(table.is_shared(&whole_table, &mount_point, true));
+        assert!(whole_table.is_shared(&table, &mount_point, true));
+        assert_eq!(
+            table.list_masked_paths(root, true),
+            whole_table.list_masked_paths(root, true)
+        );
+        // SAFETY: listmount(2) refuses the null request.
+        unsafe { libc::syscall(458, 0_usize, 0_usize, 0_usize, 0_usize) };
+        if std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT) {
+            assert_eq!(table.iterate_mount_points(others.path()).count(), 0);
+        }
+    });
 }
