@@ -373,3 +373,53 @@ fn a_fetch_that_overtakes_its_hubs_fsync_is_answered_after_it_or_by_another_hub(
         assert!(cluster.has_reply("scoped", request_id));
     }
 }
+
+/// Pushes `count` tasks on the tip, each of `commit_count` commits in a file of its own, and returns their heads.
+fn push_tasks(
+    cluster: &mut Cluster,
+    tree: &mut Tree,
+    count: usize,
+    commit_count: usize,
+) -> Vec<Id> {
+    let tip = tree.head;
+    Vec::from_iter((0..count).map(|index| {
+        tree.head = tip;
+        for _ in 0..commit_count {
+            tree.push_edit(cluster, "hub-a", &format!("task-{index}"), index..index + 1);
+        }
+        tree.head.unwrap()
+    }))
+}
+
+#[test]
+fn a_pull_does_not_wait_for_the_handoffs_of_other_trees() {
+    const TASK_COUNT: usize = 60;
+    let (mut cluster, mut tree) = start_with_tree(2, TASK_COUNT);
+    let ids = push_tasks(&mut cluster, &mut tree, TASK_COUNT, 1);
+    let mut pull_id = None;
+    // The fetches overlap, so that one is always outstanding.
+    for id in ids {
+        cluster.begin_request("scoped", Request::WaitUntilVisible { id });
+        cluster.run_for(seconds(0.001));
+        pull_id.get_or_insert_with(|| cluster.begin_request("scoped", Request::Pull));
+    }
+    assert!(cluster.has_reply("scoped", pull_id.unwrap()));
+}
+
+#[test]
+fn concurrent_handoffs_take_one_request_each() {
+    const TASK_COUNT: usize = 10;
+    let (mut cluster, mut tree) = start_with_tree(2, TASK_COUNT);
+    let ids = push_tasks(&mut cluster, &mut tree, TASK_COUNT, 4);
+    let requested_count = count_requested(&cluster);
+    for &id in &ids {
+        cluster.begin_request("scoped", Request::WaitUntilVisible { id });
+    }
+    for id in ids {
+        cluster.wait_until_visible("scoped", id);
+    }
+    assert_eq!(
+        count_requested(&cluster) - requested_count,
+        TASK_COUNT as u64
+    );
+}

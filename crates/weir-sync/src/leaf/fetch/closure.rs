@@ -181,12 +181,16 @@ impl Closure {
         self.incomplete.get(&id) == Some(&true)
     }
 
-    /// Whether more manifests may turn out to be needed.
+    /// Whether pulls may turn out to need more manifests. A leaf with many trees is always fetching some commit by its id.
     pub(crate) fn is_planning(&self) -> bool {
+        let may_extend_scope = |(&id, target): (&Id, &Target)| {
+            (target.is_required || target.is_head || target.depth > 1)
+                && self.requests.contains(Reference::manifest(id))
+        };
         !self.queue.is_empty()
             || !self.unreadable.is_empty()
             || !self.prefetched.is_empty()
-            || self.requests.has_manifests()
+            || self.requests.has_manifests() && self.absent.iter().any(may_extend_scope)
             || self.ancestor_request_id.is_some()
     }
 

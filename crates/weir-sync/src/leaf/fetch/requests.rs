@@ -14,7 +14,8 @@ use crate::{ConnectionId, Time};
 pub(super) const FETCH_SIZE: usize = 256;
 /// The fetches in flight in each lane. The hub reads their replies, and the leaf verifies them, in parallel.
 const MAX_FETCH_COUNT: usize = 12;
-/// Up to this many manifests are each fetched with their blobs. More would repeat the blobs that they share.
+/// Up to this many manifests are each fetched with their blobs. More would repeat the blobs that they share, unless
+/// each is the task of another tree.
 const MAX_CLOSURE_FETCH_COUNT: usize = 3;
 /// The most files for which a leaf postpones its requests while manifests are arriving.
 const MAX_HELD_FILE_COUNT: usize = 1 << 18;
@@ -123,9 +124,11 @@ impl Requests {
             let is_sent = if replica.now < self.delta_resume_time {
                 replica.fetch(id, references.clone(), purpose)
             } else {
-                let target = if first.kind == Kind::Manifest
-                    && self.manifest_count <= MAX_CLOSURE_FETCH_COUNT
-                {
+                let max_count = match replica.is_awaited(first.id) {
+                    true => MAX_FETCH_COUNT,
+                    false => MAX_CLOSURE_FETCH_COUNT,
+                };
+                let target = if first.kind == Kind::Manifest && self.manifest_count <= max_count {
                     references.truncate(1);
                     DeltaTarget::Manifest(first.id)
                 } else {
