@@ -10,6 +10,9 @@ const MIN_GROWTH_PAGE_COUNT: u64 = 256;
 const TRIM_COUNT: u32 = 4;
 /// A trim delays the threads that allocate meanwhile, and a hub is never idle, so it trims only after this much growth.
 const MIN_HUB_GROWTH_PAGE_COUNT: u64 = 65_536;
+/// glibc's own limit on two cores.
+#[cfg(target_env = "gnu")]
+const MIN_DAEMON_ARENA_COUNT: usize = 16;
 
 /// Makes a hub return large buffers as it frees them. Call it before any thread starts.
 /// journal/design/deferred-set.md has the figures.
@@ -78,6 +81,10 @@ impl HeapTrimmer {
         unsafe {
             libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 20);
             libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+            // A busy daemon is never trimmed, and each of glibc's eight arenas for each core keeps what its largest
+            // command used (journal/design/many-trees.md).
+            let arena_count = weir_os::threads::get_core_count().max(MIN_DAEMON_ARENA_COUNT);
+            libc::mallopt(libc::M_ARENA_MAX, arena_count as libc::c_int);
         }
         HeapTrimmer {
             next_check_time: Instant::now() + CHECK_INTERVAL,
