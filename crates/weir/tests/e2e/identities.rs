@@ -416,7 +416,7 @@ fn among_many_sandboxes_a_refused_token_and_a_killed_daemon_lose_no_commit() {
     // Every sandbox writes the same contents, so each finds some in another's outbox.
     let script = format!(
         "for number in $(seq {COMMIT_COUNT}); do
-             echo $number > file; echo $BRANCH > name
+             echo $number > file; echo $BRANCH > name; echo $number >> history; sync history
              until weir --json commit -m $number --branch $BRANCH --push > /tmp/result; do
                  grep -q '\"retryable\": *true' /tmp/result || {{ cat /tmp/result >&2; exit 1; }}
              done
@@ -438,6 +438,8 @@ fn among_many_sandboxes_a_refused_token_and_a_killed_daemon_lose_no_commit() {
         assert!(child.wait().unwrap().success());
         assert_eq!(ids.len(), COMMIT_COUNT);
         host.remote.run_json(&["wait", &ids[COMMIT_COUNT - 1]]);
+        let history = (host.remote).run(&["cat", &ids[COMMIT_COUNT - 1], "history"]);
+        assert_eq!(history.expect_success(), "1\n2\n3\n4\n");
         let limit = COMMIT_COUNT.to_string();
         let log = (host.remote).run_json(&["log", &ids[COMMIT_COUNT - 1], "--limit", &limit]);
         let mut logged_ids = collect_field(&log["manifests"], "id");
