@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 
@@ -447,14 +448,10 @@ impl Machine<'_> {
     }
 
     fn check_statuses_of_edits(&self) {
-        thread::scope(|scope| {
-            let agents = self.pool.take_agents().into_iter();
-            for mut agent in agents.filter(|agent| !agent.is_idle) {
-                scope.spawn(move || {
-                    if let Err(error) = agent.check_status_of_edits() {
-                        self.recorder.add_failure("git status of edits", &error);
-                    }
-                });
+        let agents = self.pool.take_agents().into_par_iter();
+        agents.filter(|agent| !agent.is_idle).for_each(|mut agent| {
+            if let Err(error) = agent.check_status_of_edits() {
+                self.recorder.add_failure("git status of edits", &error);
             }
         });
     }
