@@ -88,6 +88,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [lost-batches](design/lost-batches.md) | Lost batches |
 | [lost-pages](design/lost-pages.md) | After lost pages, files are distrusted by event and not by path |
 | [mainline-on-protected-branches](design/mainline-on-protected-branches.md) | A merge on a protected branch has the checked-out commit as its first parent |
+| [many-trees](design/many-trees.md) | What broke with a thousand trees on one leaf |
 | [merge-bases](design/merge-bases.md) | Virtual merge bases by replay |
 | [merge-storms](design/merge-storms.md) | Making a merge storm end |
 | [merges](design/merges.md) | The merge algorithm |

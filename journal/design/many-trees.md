@@ -1,0 +1,39 @@
+# A thousand trees on one leaf
+
+## Problem
+
+The target is 1,000 agents on 32 cores, each with its own token, with a handoff p99 of 250 ms. It had never been run. `weir-bench fleet local --shared --search-share 0 --agents 1000` did not even finish its set-up:
+on an idle machine, two leaves added their 2,000 trees in 75 s, and then ran about one `git status` a second each.
+
+## What broke, in order
+
+| Cause | How it showed | Change |
+|---|---|---|
+| `pre_exec` made the daemon fork for each mount server | By reading. A fork copies all page tables, and then each written page faults. `worktree add` had grown from 112 to 1,160 ms with the trees | posix_spawn(3). The child detaches itself. Not measured alone |
+| Each tree has six mounts, and `/proc/self/mountinfo` prints all | With 1,000 trees of 3,000 files, on a busy machine: 1.7 MB and 64 ms for one read. git's hook read it at each call, and the daemon for each connection. 167 of a `git status`'s 203 ms passed before it looked at a file. Past its 500 ms the hook gives up, and git examines every file, which adds load | Above 32 KiB, listmount(2) and statmount(2) give only the tree's own mounts |
+| A pull waited until no manifest at all was being fetched | In that run pulls took 29 s at p50, while the hubs used 0.2 cores and the daemon 2 | It waits only for manifests that can add to the scope. In the protocol test, a pull ended only after a stream of 60 handoffs, and now during it |
+| From the fourth outstanding manifest on, fetches lose their closure form | `checkout.wait` took 5 s at p50. Each fetch then needs a round trip for every commit of its task, so more are outstanding | Up to 12 awaited manifests keep it. Ten concurrent handoffs of four commits request 10 references instead of 80 |
+| glibc has eight arenas for each core, and a busy daemon is never trimmed | 8.8 GB after adding 750 trees, and 1 GB once trimmed | One arena for each core, and at least 16 |
+
+The third and fourth were found by reading, and confirmed in virtual time. The run that pointed to them shared its machine and disk with builds, so their share of its waits is unknown.
+
+## Options for the mount table
+
+| Option | Verdict |
+|---|---|
+| Give each simulated agent a mount namespace, as real sandboxes have | It would hide the cost from the benchmark, while a host's own commands still pay it |
+| Cache the daemon's table until poll(2) reports a change | A new sandbox changes it every second, and the hook is a new process each time |
+| Always use listmount(2) | A seccomp filter may kill a process for a system call that it does not know. A sandbox's table is small anyway |
+| **Read 32 KiB, and switch if there is more** | Chosen. Linux before 6.8, and a plain tree on the file system that holds the mounts, still read all |
+
+## Wrong guesses
+
+- A lock that serializes trees. `checkout.tree_lock` stayed under 1 ms at p99 even in the collapsed runs.
+- The leaf's one driver thread. It used 0.3 cores at the rate of 1,000 agents.
+- The set-up's first 200 s were not the product's daemon: `token create` takes 0.1 s under the cluster directory's lock. The benchmark now pushes all tokens at once.
+
+## A new sandbox
+
+With 60,000 files on a busy machine, `worktree add` takes 410 to 440 ms, and the first `git status` 36 to 50. Under strace, the update of `.git` is 55% of the first.
+The rest is 15% for the checkout, and 28% for the token, the tree's state and the server's start. The command makes about 55 fsyncs, nearly all in series.
+A tree is deleted after a crash until its record is complete, so one round of concurrent fsyncs before that record would do. That is not built: each creating function syncs for itself, and also serves trees that have no such record.
