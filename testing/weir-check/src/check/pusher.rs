@@ -1,6 +1,6 @@
 //! I16: a commit leaves a leaf only under the token of the tree that made it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use super::Report;
 use super::history::History;
@@ -20,6 +20,8 @@ pub(super) fn check_pushers(history: &History, report: &mut Report) {
                     _ => None,
                 }),
         );
+    // A hub that has fetched a commit by itself names no token, but that commit must have been pushed to another.
+    let mut has_pusher = BTreeMap::<_, bool>::new();
     for record in &history.records {
         if let Event::Pusher {
             node,
@@ -31,10 +33,14 @@ pub(super) fn check_pushers(history: &History, report: &mut Report) {
                 .is_some_and(|manifest| messages.contains(&manifest.message))
         {
             report.add_count("compared_pushers", 1);
-            if pushed_by.as_ref() != Some(author) {
+            *has_pusher.entry(id).or_default() |= pushed_by.is_some();
+            if pushed_by.as_ref().is_some_and(|name| name != author) {
                 let description = format!("{node} lists {id} of {author} with {pushed_by:?}");
                 report.add_violation("I16.wrong_pusher", description);
             }
         }
+    }
+    for (id, _) in has_pusher.iter().filter(|(_, has_pusher)| !**has_pusher) {
+        report.add_violation("I16.no_pusher", format!("no hub names a token for {id}"));
     }
 }

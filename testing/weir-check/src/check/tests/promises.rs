@@ -317,11 +317,13 @@ fn i16_requires_the_token_of_the_commits_own_tree() {
         };
         [(50, event)]
     };
-    assert_violations(build_pusher("tree-1", Some("tree-1")), &[]);
+    let names = [Some("tree-1"), None];
+    let events = names.map(|name| build_pusher("tree-1", name));
+    assert_violations(events.concat(), &[]);
+    assert_violations(build_pusher("tree-1", None), &["I16.no_pusher"]);
     for (author, pushed_by) in [
         ("tree-1", Some("tree-2")),
         ("tree-1", Some("leaf")),
-        ("tree-1", None),
         ("leaf", Some("tree-1")),
     ] {
         assert_violations(build_pusher(author, pushed_by), &["I16.wrong_pusher"]);
