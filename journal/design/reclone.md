@@ -50,10 +50,22 @@ The pause is the wait for running commands, a last catch-up, and the exchange.
 | The last catch-up skips each sandbox that has finished no command since the previous one, and each widening that it has repeated | A thread for each tree, and a round trip for each widening |
 | The new leaf takes over the open trees, their `.git` handles, their mounts and the shared objects | Syncing and closing every tree. Afterwards, opening each again and decoding its files again |
 
-These were not measured one by one. A repeated command is the retry that every operation already supports. One that has read input or written output is not repeated, and the exchange waits for it.
+We measured a leaf with 60,000 files and 13 sandboxes that each commit and push every 2 s, beside a writer that lands. The leaf, three hubs and the driver shared two cores of a busy machine.
+A fourteenth sandbox asked for the daemon's status every 3 ms. Each column has three replacements, in alternating runs. No command failed.
+
+| Around a replacement | `weir reclone` before | `reclone_after` |
+|---|---|---|
+| The longest wait for the status | 205, 232 and 242 ms | 14, 17 and 78 ms |
+| The longest `commit --push` | 493, 766 and 808 ms | 85, 120 and 125 ms |
+| The whole replacement, with hubs on the same machine | 3.2 to 4.6 s | 3.7 to 4.9 s |
+
+The store had 112 MB after each. The exchange itself, which closes two stores, syncs directories and opens one, took 12 to 49 ms. The changes above were not measured one by one.
+
+A repeated command is the retry that every operation already supports. One that has read input or written output is not repeated, and the exchange waits for it.
 Some commands answer from local data when no hub is reachable, so the error of a wait that yields is marked as something else.
 
 The trigger counts from the size of the log after the last replacement. My first version measured that at the next heartbeat, and a test that wrote 6 MB in that second never saw a second replacement.
+The first size was also taken during the clone, whose download then counted as growth.
 A test that kills the daemon at random moments found that the old store could stay until the next reclone. A starting daemon now deletes it.
 
 ## Resuming a clone

@@ -69,6 +69,8 @@ An idle tree has one counter. Trees without their own token have no budget, sinc
 gitoxide opens and maps by path, so three of its readers were replaced: the object database, the loose refs, and the index of version 4 or in two files. That is about 450 lines.
 Its parsers of objects, entries, `packed-refs` and the configuration stay. Where a parser's output can exceed its input, its caller charges the output.
 
+The cost for the handoff was not isolated. On two cores of a busy machine, a commit and a checkout took 53 to 112 ms at p50 in three runs before, and 61 and 122 ms in two runs after, with other changes.
+
 ## What remains
 
 - The rule holds only where a new parser follows it. A process for each tree would not need that.

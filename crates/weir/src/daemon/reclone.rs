@@ -51,6 +51,10 @@ fn require_open_leaf(leaf: &ApiResult<Leaf>) -> ApiResult<&Leaf> {
 impl RequestHandler {
     /// Starts a thread that replaces the store, if `reclone_after` is due.
     pub(super) fn start_due_reclone(self: &Arc<Self>, leaf: &Leaf) {
+        // The download of a clone is no growth.
+        if leaf.node.store().get_visible_count() == 0 {
+            return;
+        }
         let mut schedule = self.reclone_schedule.lock();
         let growth = schedule
             .growth
