@@ -1,7 +1,10 @@
 //! Applies the limits of a landing's token, which the request carries.
 
-use weir_history::{Change, Tree};
+use std::collections::BTreeMap;
+
+use weir_history::{Change, History, Tree};
 use weir_protocol::{Action, Membership, RefusalReason};
+use weir_store::ManifestInfo;
 
 use crate::error::LandingError;
 use crate::landing::Landing;
@@ -17,6 +20,35 @@ impl Landing {
     /// As [`Self::authorize`], for all that the new tip changes. A rename is a deletion and an addition.
     pub(crate) fn authorize_changes(&self, changes: &[Change]) -> Result<(), LandingError> {
         (changes.iter()).try_for_each(|change| self.authorize(Action::LandPath(&change.path)))
+    }
+
+    /// As [`Self::authorize_changes`], for what the `commits` on branches outside the limits change and `tip` lacks. A
+    /// source that undoes such a change would mark that work as landed, and close it, without it. Children come first.
+    pub(crate) fn authorize_dropped_changes(
+        &self,
+        history: &History,
+        tip: &Tree,
+        commits: &[ManifestInfo],
+    ) -> Result<(), LandingError> {
+        if self.limits.paths.is_empty() {
+            return Ok(());
+        }
+        // The first and the last state of each path.
+        let mut states = BTreeMap::new();
+        for commit in commits.iter().rev() {
+            // A merge repeats the changes of its other parents.
+            if commit.parents.len() < 2 && self.authorize(Action::Commit(&commit.branch)).is_err() {
+                for change in history.diff(commit.parents.first().copied(), Some(commit.id))? {
+                    states.entry(change.path).or_insert((change.old, None)).1 = change.new;
+                }
+            }
+        }
+        for (path, (old, new)) in states {
+            if old != new && tip.find_file(&path) != new {
+                self.authorize(Action::DropPath(&path))?;
+            }
+        }
+        Ok(())
     }
 
     /// As [`Self::authorize_changes`], for a branch's first tip.

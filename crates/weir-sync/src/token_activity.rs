@@ -125,6 +125,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn issued_tokens_past_the_limit_are_counted_with_their_issuer() {
+        let (mut counters, now) = (TokenCounters::default(), Time::from_secs(40));
+        for index in 0..MAX_WINDOW_NAME_COUNT + 400 {
+            counters.record_push(now, &format!("platform/{index}"), 1);
+        }
+        counters.record_push(now, "created", 1);
+        assert_eq!(counters.windows[&1].len(), MAX_WINDOW_NAME_COUNT + 2);
+        let busiest = &counters.list_busiest(now)[0];
+        assert_eq!(
+            (&*busiest.name, busiest.pushes_per_second),
+            ("platform/*", 10.0)
+        );
+    }
+
+    #[test]
     fn a_report_is_bounded_and_has_the_most_requests_and_the_most_bytes() {
         let mut counters = TokenCounters::default();
         let now = Time::from_secs(100);

@@ -24,6 +24,8 @@ pub enum Action<'a> {
     LandSource(&'a str),
     /// Making a tip that differs from the previous one in this path.
     LandPath(&'a [u8]),
+    /// Landing another branch's commits without their change of this path.
+    DropPath(&'a [u8]),
     /// Landing into this unprotected branch, which protects it.
     Protect(&'a str),
     /// Creating a tag.
@@ -122,13 +124,17 @@ impl Limits {
             Action::Close(branch) => check_branch("close", branch),
             Action::Lock(branch) => check_branch("push to", branch),
             Action::LandSource(branch) => check_branch("land, and so close, a commit of", branch),
-            Action::LandPath(path) => {
+            Action::LandPath(path) | Action::DropPath(path) => {
                 let text = String::from_utf8_lossy(path);
                 let is_allowed = self.paths.is_empty()
                     || self.paths.iter().any(|glob| matches_path(glob, &text));
                 (!is_allowed).then(|| {
                     let (path, globs) = (escape_path(path), self.paths.join(", "));
-                    format!("land a change of {path}: it is limited to the paths {globs}")
+                    let verb = match action {
+                        Action::DropPath(_) => "undo another branch's",
+                        _ => "land a",
+                    };
+                    format!("{verb} change of {path}: it is limited to the paths {globs}")
                 })
             }
             Action::Protect(branch) => Some(format!(

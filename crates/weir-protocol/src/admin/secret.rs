@@ -27,7 +27,7 @@ pub const ISSUER_SEPARATOR: char = '/';
 const IMPLICIT_ASSERTION: Option<&[u8]> = Some(b"weir token 1");
 
 /// The hashes of recently verified pairs of a key and a token, each in the slot that its first bytes select. An HTTP
-/// request checks its token at every step, and a signature costs 50 times as much as the rest.
+/// request checks its token at every step, and the hub checks that of a connection twice.
 static VERIFIED_HASHES: [Mutex<Id>; 8192] = [const { Mutex::new(Id([0; 32])) }; _];
 
 /// What a secret says of itself. A hub refuses an unknown field, which may be a restriction.

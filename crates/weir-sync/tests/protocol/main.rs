@@ -6,6 +6,7 @@ mod backpressure;
 mod bootstrap;
 mod bulk;
 mod codec;
+mod confinement;
 mod failover;
 mod grouped_batches;
 mod healing;

@@ -44,8 +44,8 @@ enum Write {
     LandRename(Area, Area),
     /// A commit in the allowed area, whose parent is another token's commit in this one.
     LandOnTopOfOther(Area),
-    /// A second commit deletes the forbidden file that the first has added.
-    LandUndoneAddition,
+    /// A commit deletes the forbidden file that its parent, on a branch of this owner, has added.
+    LandUndoneAddition(Owner),
     LandForeignHead,
     LandIntoUnprotected,
     Send(Request),
@@ -54,7 +54,7 @@ enum Write {
 use Area::{Allowed, Forbidden};
 use Owner::{Foreign, Own};
 
-const TABLE: [(Write, bool); 26] = [
+const TABLE: [(Write, bool); 27] = [
     (Write::CreateBranch(Own), true),
     (Write::CreateBranch(Foreign), false),
     (Write::ContinueBranch(Own), true),
@@ -73,7 +73,8 @@ const TABLE: [(Write, bool); 26] = [
     (Write::LandRename(Forbidden, Allowed), false),
     (Write::LandOnTopOfOther(Allowed), true),
     (Write::LandOnTopOfOther(Forbidden), false),
-    (Write::LandUndoneAddition, true),
+    (Write::LandUndoneAddition(Own), true),
+    (Write::LandUndoneAddition(Foreign), false),
     (Write::LandForeignHead, false),
     (Write::LandIntoUnprotected, false),
     (Write::Send(Request::CreateTag), false),
@@ -165,9 +166,14 @@ impl Run<'_> {
                 Some(self.create_task(Foreign, area)),
                 vec![self.generate_file(Allowed)],
             ),
-            Write::LandUndoneAddition => {
-                let file = self.generate_file(Forbidden);
-                let parent = self.commit_changes(None, vec![file.clone()]);
+            Write::LandUndoneAddition(owner) => {
+                let (branch, file) = (self.generate_branch(owner), self.generate_file(Forbidden));
+                assert!(self.api.commit(
+                    &read_head(&self.api, "main"),
+                    &branch,
+                    std::slice::from_ref(&file)
+                ));
+                let parent = read_head(&self.api, &branch);
                 (
                     Some(parent),
                     vec![(file.0, None), self.generate_file(Allowed)],
