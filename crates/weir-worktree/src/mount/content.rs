@@ -31,7 +31,8 @@ const OBJECT_MEMORY_DIVISOR: u64 = 6;
 const MAX_OBJECT_BYTES: u64 = 4 << 30;
 /// The kernel cannot reclaim an object, so one that nobody reads is deleted after this long.
 const MAX_UNREAD_OBJECT_AGE: Duration = Duration::from_secs(30 * 60);
-const EVICTION_INTERVAL: Duration = Duration::from_secs(5 * 60);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
+const INTERVALS_PER_AGE_CHECK: u64 = 30;
 const MAX_CACHED_LENGTH_COUNT: usize = 1 << 17;
 
 /// Runs in the process that owns the leaf, until it is dropped.
@@ -77,13 +78,18 @@ impl ContentService {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let weak_contents = Arc::downgrade(&contents);
         let evict_objects = move || {
+            let mut interval_count = 0_u64;
             while stop_receiver.recv_timeout(EVICTION_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 if let Some(Contents {
                     objects: Some(objects),
                     ..
                 }) = weak_contents.upgrade().as_deref()
                 {
-                    objects.evict_unread(MAX_UNREAD_OBJECT_AGE);
+                    objects.evict_ahead();
+                    interval_count += 1;
+                    if interval_count.is_multiple_of(INTERVALS_PER_AGE_CHECK) {
+                        objects.evict_unread(MAX_UNREAD_OBJECT_AGE);
+                    }
                 }
             }
         };

@@ -3,18 +3,20 @@
 //! Only the process that owns the leaf writes them, from verified content. Servers get a descriptor of the directory,
 //! and the kernel frees it with the last one. So it needs no fsync, recovery or cleanup.
 
+use std::collections::hash_map::Entry;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use memmap2::MmapRaw;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, OpenTreeFlags, fsconfig_create, fsconfig_set_string,
     fsmount, fsopen, open_tree,
@@ -23,11 +25,14 @@ use rustix::time::{ClockId, clock_gettime};
 use weir_format::Id;
 
 use super::export::set_attributes;
+use super::server::get_descriptor_path;
 
 /// An estimate of the kernel's inode and directory entry for one object.
 const OBJECT_OVERHEAD_BYTES: u64 = 1024;
 const ACCESS_TIME_RESOLUTION_SECONDS: i64 = 30;
 const PAGE_BYTES: u64 = 4096;
+/// The one file that is no object. Only servers use it.
+const COMMAND_END_TIME_NAME: &str = "command-end-time";
 
 pub(super) struct ObjectDirectory {
     directory: OwnedFd,
@@ -35,7 +40,8 @@ pub(super) struct ObjectDirectory {
     pipe: (io::PipeReader, io::PipeWriter),
     capacity_bytes: u64,
     contents: Mutex<Contents>,
-    temporary_count: AtomicU64,
+    /// Is held during an eviction, which examines every object. Reads need only `contents`.
+    eviction_lock: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -57,7 +63,7 @@ impl ObjectDirectory {
             pipe: io::pipe()?,
             capacity_bytes,
             contents: Mutex::default(),
-            temporary_count: AtomicU64::new(0),
+            eviction_lock: Mutex::default(),
         })
     }
 
@@ -73,48 +79,58 @@ impl ObjectDirectory {
     /// Adds the blob `id`, whose verified bytes are `content`. If that exceeds the capacity, the objects that were read
     /// least recently are deleted.
     pub(super) fn insert(&self, id: Id, content: &[u8]) -> io::Result<()> {
-        let name = self.temporary_count.fetch_add(1, Ordering::Relaxed);
-        let name = name.to_string();
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let file = rustix::fs::openat(&self.directory, &name, flags, Mode::RUSR)?;
-        let publish = || -> io::Result<()> {
-            File::from(file).write_all(content)?;
-            let mut contents = self.contents.lock();
-            let charge =
-                (content.len() as u64).next_multiple_of(PAGE_BYTES) + OBJECT_OVERHEAD_BYTES;
-            if contents.total_bytes + charge > self.capacity_bytes {
-                // Each eviction examines every object, so it frees a quarter.
-                let kept_bytes = (self.capacity_bytes / 4 * 3).saturating_sub(charge);
-                self.evict(&mut contents, kept_bytes, 0);
+        let charge = (content.len() as u64).next_multiple_of(PAGE_BYTES) + OBJECT_OVERHEAD_BYTES;
+        self.evict_above(self.capacity_bytes.saturating_sub(charge));
+        let flags = OFlags::WRONLY | OFlags::TMPFILE | OFlags::CLOEXEC;
+        let mut file = File::from(rustix::fs::openat(&self.directory, ".", flags, Mode::RUSR)?);
+        file.write_all(content)?;
+        let mut contents = self.contents.lock();
+        if let Entry::Vacant(entry) = contents.charges.entry(id) {
+            let (path, name) = (get_descriptor_path(&file), id.to_string());
+            rustix::fs::linkat(CWD, path, &self.directory, name, AtFlags::SYMLINK_FOLLOW)?;
+            entry.insert(charge);
+            contents.total_bytes += charge;
+        }
+        Ok(())
+    }
+
+    /// Evicts before the capacity is reached, so that no read waits for that.
+    pub(super) fn evict_ahead(&self) {
+        self.evict_above(self.capacity_bytes / 8 * 7);
+    }
+
+    /// Each eviction examines every object, so it frees up to a quarter of the capacity.
+    fn evict_above(&self, max_bytes: u64) {
+        let is_exceeded = || self.contents.lock().total_bytes > max_bytes;
+        if is_exceeded() {
+            let _guard = self.eviction_lock.lock();
+            if is_exceeded() {
+                self.evict(max_bytes.min(self.capacity_bytes / 4 * 3), 0);
             }
-            rustix::fs::renameat(&self.directory, &name, &self.directory, id.to_string())?;
-            if contents.charges.insert(id, charge).is_none() {
-                contents.total_bytes += charge;
-            }
-            Ok(())
-        };
-        publish()
-            .inspect_err(|_| _ = rustix::fs::unlinkat(&self.directory, &name, AtFlags::empty()))
+        }
     }
 
     /// Deletes the objects that were neither read nor added within `max_age`.
     pub(super) fn evict_unread(&self, max_age: Duration) {
         let now = SystemTime::now().duration_since(UNIX_EPOCH);
         let min_time = now.unwrap_or_default().saturating_sub(max_age).as_nanos();
-        self.evict(&mut self.contents.lock(), u64::MAX, min_time);
+        let _guard = self.eviction_lock.lock();
+        self.evict(u64::MAX, min_time);
     }
 
     /// Keeps at most `kept_bytes` of the objects that were read at `min_time`, in nanoseconds, or later.
-    fn evict(&self, contents: &mut Contents, kept_bytes: u64, min_time: u128) {
+    fn evict(&self, kept_bytes: u64, min_time: u128) {
         let read_time = |id: &Id| {
             let stat = rustix::fs::statat(&self.directory, id.to_string(), AtFlags::empty());
             stat.map_or(0, |stat| {
                 stat.st_atime as u128 * 1_000_000_000 + stat.st_atime_nsec as u128
             })
         };
-        let mut objects = Vec::from_iter(contents.charges.keys().map(|id| (read_time(id), *id)));
+        let ids = Vec::from_iter(self.contents.lock().charges.keys().copied());
+        let mut objects = Vec::from_iter(ids.iter().map(|id| (read_time(id), *id)));
         objects.sort_unstable();
         for (time, id) in objects {
+            let mut contents = self.contents.lock();
             if contents.total_bytes <= kept_bytes && time >= min_time {
                 break;
             }
@@ -131,15 +147,24 @@ pub(super) struct SharedObjects {
     /// The same on a read-only mount. Linux can make that since 6.15.
     read_only_directory: Option<OwnedFd>,
     pipe: OwnedFd,
+    command_end_time: Option<MmapRaw>,
 }
 
 impl SharedObjects {
     pub(super) fn new([directory, pipe]: [OwnedFd; 2]) -> Self {
         Self {
             read_only_directory: clone_read_only(directory.as_fd()).ok(),
+            command_end_time: map_command_end_time(&directory).ok(),
             directory,
             pipe,
         }
+    }
+
+    /// Returns the monotonic time until which a command in any tree of the leaf is taken to run.
+    pub(super) fn get_command_end_time(&self) -> Option<&AtomicU64> {
+        let pointer = self.command_end_time.as_ref()?.as_mut_ptr();
+        // SAFETY: the mapping is aligned and lives as long as `self`. Every process accesses it atomically.
+        Some(unsafe { AtomicU64::from_ptr(pointer.cast()) })
     }
 
     /// Whether the directory's owner has ended. Its objects stay valid, and nothing adds or evicts any.
@@ -184,6 +209,21 @@ impl SharedObjects {
         bytes.truncate(actual_length);
         (actual_length == expected_length).then(|| bytes.into())
     }
+}
+
+fn map_command_end_time(directory: &OwnedFd) -> io::Result<MmapRaw> {
+    let (flags, mode) = (
+        OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC,
+        Mode::RUSR | Mode::WUSR,
+    );
+    let file = rustix::fs::openat(directory, COMMAND_END_TIME_NAME, flags, mode)?;
+    rustix::fs::fallocate(
+        &file,
+        FallocateFlags::empty(),
+        0,
+        size_of::<AtomicU64>() as u64,
+    )?;
+    MmapRaw::map_raw(&file)
 }
 
 /// Returns a read-only mount of `directory` that has no mount point.

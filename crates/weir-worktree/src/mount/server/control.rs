@@ -15,7 +15,7 @@ use weir_os::threads::run_concurrently;
 
 use super::backing::get_descriptor_path;
 use super::base::{BaseRecord, install_base_files, load_base_file};
-use super::invalidation::StaleCaches;
+use super::invalidation::{EarlyExpiry, StaleCaches};
 use super::nodes::{Content, NodeId, NodeTable, Operation, ROOT, compute_offset};
 use super::requester::Requester;
 use super::state::{State, Transaction};
@@ -35,8 +35,16 @@ use crate::scan::Scope;
 const MAX_RELEASE_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) fn answer_request(shared: &Shared, channel: &mut Channel) -> io::Result<()> {
+    let request = channel.receive_message()?;
+    shared.throttle.record_command(&shared.volume.store);
+    let result = run_request(shared, channel, request);
+    shared.throttle.record_command(&shared.volume.store);
+    result
+}
+
+fn run_request(shared: &Shared, channel: &Channel, request: ControlRequest) -> io::Result<()> {
     let volume = &shared.volume;
-    match channel.receive_message()? {
+    match request {
         ControlRequest::SyncMarker => {
             // An update of a killed daemon may still be running.
             let _guard = shared.update_lock.lock();
@@ -247,21 +255,26 @@ fn run_update(
     let volume = &shared.volume;
     let inline_ids = write_inline_files(volume, request)?;
     let mut state = volume.state.lock();
+    let mut stale_caches =
+        StaleCaches::new(EarlyExpiry::start(shared, &state, request.changes.len()));
     let result = state.run_transaction(|transaction| {
         prepare(transaction)?;
-        apply_changes(volume, transaction, request, start_time, &inline_ids)?;
-        Ok(StaleCaches::list(transaction))
+        apply_changes(
+            volume,
+            transaction,
+            request,
+            start_time,
+            &inline_ids,
+            &mut stale_caches,
+        )
     });
-    let stale_caches = match result {
-        Ok(stale_caches) => stale_caches,
-        Err(error) => {
-            state.unused_backing_ids.extend(inline_ids.into_values());
-            return match error {
-                UpdateError::Conflict(path) => Ok(Some(path)),
-                UpdateError::Io(error) => Err(error),
-            };
-        }
-    };
+    if let Err(error) = result {
+        state.unused_backing_ids.extend(inline_ids.into_values());
+        return match error {
+            UpdateError::Conflict(path) => Ok(Some(path)),
+            UpdateError::Io(error) => Err(error),
+        };
+    }
     stale_caches.mark_replaced_nodes(&mut state);
     let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
     drop(state);

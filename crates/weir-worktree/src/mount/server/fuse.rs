@@ -32,6 +32,7 @@ use super::replies::{
     to_errno, to_file_attributes, to_nanoseconds,
 };
 use super::requester::Requester;
+use super::scheduling::SearchScheduler;
 use super::volume::AttributeChange;
 
 pub(super) const THREAD_COUNT: usize = 4;
@@ -39,6 +40,7 @@ pub(super) struct RequestHandler {
     shared: Arc<Shared>,
     /// How many of the threads that read requests are in [`Self::run_job`].
     busy_thread_count: AtomicUsize,
+    scheduler: SearchScheduler,
 }
 
 impl RequestHandler {
@@ -46,6 +48,7 @@ impl RequestHandler {
         Self {
             shared,
             busy_thread_count: AtomicUsize::new(0),
+            scheduler: SearchScheduler::default(),
         }
     }
 
@@ -332,11 +335,22 @@ impl Filesystem for RequestHandler {
                 Err(error) => reply.error(to_errno(error)),
             }
         };
-        // A reader waits for no other request, and for the daemon only briefly.
-        match flags.acc_mode() {
-            OpenAccMode::O_RDONLY => open(&self.shared, Requester(request.pid())),
-            _ => self.run_job(request, open),
+        if flags.acc_mode() != OpenAccMode::O_RDONLY {
+            return self.run_job(request, open);
         }
+        let (shared, requester) = (&self.shared, Requester(request.pid()));
+        // A reader waits for no other request, and for the daemon only briefly.
+        let Some(delay) = shared.throttle.reserve_delay(&shared.volume, requester) else {
+            return open(shared, requester);
+        };
+        self.run_job(request, move |shared, requester| {
+            let mut delay = Some(delay);
+            while let Some(duration) = delay {
+                std::thread::sleep(duration);
+                delay = shared.throttle.reserve_delay(&shared.volume, requester);
+            }
+            open(shared, requester)
+        });
     }
 
     fn create(
@@ -399,7 +413,11 @@ impl Filesystem for RequestHandler {
             return reply.ok();
         }
         let result = release_node(&self.shared, id.0, flags.acc_mode(), lock_owner);
-        reply_with_status(reply, result);
+        let is_of_search = matches!(result, Ok(true));
+        reply_with_status(reply, result.map(drop));
+        if is_of_search {
+            self.scheduler.schedule_current_thread();
+        }
     }
 
     fn flock(

@@ -236,12 +236,13 @@ pub(super) fn get_lock_id(state: &State, id: NodeId) -> NodeId {
     node.and_then(|node| node.io_mode.first_id).unwrap_or(id)
 }
 
+/// Returns whether the description was passed through to an object.
 pub(super) fn release_node(
     shared: &Shared,
     id: NodeId,
     mode: OpenAccMode,
     lock_owner: Option<LockOwner>,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     let mut state = shared.volume.state.lock();
     if let Some(owner) = lock_owner {
         shared.locks.try_lock(LockRequest {
@@ -250,7 +251,9 @@ pub(super) fn release_node(
             lock_type: LockType::Unlock,
         });
     }
-    let io_mode = &mut state.table.get_mut(id)?.io_mode;
+    let node = state.table.get_mut(id)?;
+    let is_stored = matches!(node.content, Content::Stored(..));
+    let io_mode = &mut node.io_mode;
     let is_passthrough = io_mode.is_passthrough();
     io_mode.description_count -= 1;
     if io_mode.description_count == 0 {
@@ -274,5 +277,5 @@ pub(super) fn release_node(
         (OpenAccMode::O_RDWR, false) => shared.mappable_files.record_release(id),
         _ => {}
     }
-    Ok(())
+    Ok(is_passthrough && is_stored)
 }

@@ -4,8 +4,12 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::thread::JoinHandle;
 
-use fuser::INodeNo;
+use fuser::{INodeNo, Notifier};
 use weir_os::threads::{get_core_count, map_on_threads};
 
 use super::Shared;
@@ -15,6 +19,7 @@ use super::requester::Requester;
 use super::state::{State, Transaction};
 
 const NOTIFICATIONS_PER_THREAD: usize = 500;
+const MIN_EARLY_EXPIRY_CHANGE_COUNT: usize = if cfg!(test) { 1 } else { 500 };
 const MAX_THREAD_COUNT: usize = 4;
 /// Beyond this many, the records of threads are merged into one for each directory.
 const MAX_RECORDED_THREAD_COUNT: usize = 1024;
@@ -47,20 +52,79 @@ impl UnsettledDirectories {
     }
 }
 
+/// An entry's directory and name, and whether a revalidation of it may be in flight.
+type StaleEntry = (NodeId, Box<[u8]>, bool);
+
+/// Expires entries on a thread of its own while a transaction runs. Every lookup meanwhile waits for the state's lock,
+/// and so gets the transaction's result. If that fails, the entries are merely looked up again.
+pub(super) struct EarlyExpiry {
+    /// An answer in one of these may be in flight, so its entries must wait.
+    unsettled_ids: foldhash::HashSet<NodeId>,
+    sender: Sender<Vec<StaleEntry>>,
+    is_stopped: Arc<AtomicBool>,
+    thread: JoinHandle<Vec<StaleEntry>>,
+}
+
+impl EarlyExpiry {
+    /// Returns `None` if that gains nothing for `change_count` changes. `state` must stay locked during the transaction.
+    pub(super) fn start(shared: &Shared, state: &State, change_count: usize) -> Option<Self> {
+        if change_count < MIN_EARLY_EXPIRY_CHANGE_COUNT {
+            return None;
+        }
+        let unsettled = &state.unsettled_directories;
+        let ids = (unsettled.by_thread.values()).chain(&unsettled.of_unknown_threads);
+        let (sender, receiver) = mpsc::channel::<Vec<StaleEntry>>();
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        let (notifier, should_stop) = (shared.notifier.wait().clone(), Arc::clone(&is_stopped));
+        let expire_entries = move || {
+            let is_remaining = |entry: &StaleEntry| {
+                should_stop.load(Ordering::Relaxed) || notify_entry(&notifier, entry).is_err()
+            };
+            Vec::from_iter(receiver.into_iter().flatten().filter(is_remaining))
+        };
+        Some(Self {
+            unsettled_ids: ids.copied().collect(),
+            sender,
+            is_stopped,
+            thread: std::thread::Builder::new().spawn(expire_entries).ok()?,
+        })
+    }
+
+    /// Returns the entries that it has not expired. The state must not be locked, since a notification waits for lookups.
+    fn stop(self) -> io::Result<Vec<StaleEntry>> {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        drop(self.sender);
+        let result = self.thread.join();
+        result.map_err(|_| io::Error::other("the thread that expires entries panicked"))
+    }
+}
+
 /// What the kernel may have cached from before a transaction.
+#[derive(Default)]
 pub(super) struct StaleCaches {
-    /// Each entry's directory and name, and whether a revalidation of it may be in flight.
-    entries: Vec<(NodeId, Box<[u8]>, bool)>,
+    /// Those that `early_expiry` has not taken.
+    entries: Vec<StaleEntry>,
     /// The directories whose listings have changed, and the files whose link counts have.
     inodes: BTreeSet<NodeId>,
     /// The directories in which an entry has changed.
     directories: foldhash::HashSet<NodeId>,
     /// The nodes that have lost an entry.
     unlinked_ids: Vec<NodeId>,
+    /// How many of the transaction's inverses these cover.
+    inverse_count: usize,
+    early_expiry: Option<EarlyExpiry>,
 }
 
 impl StaleCaches {
-    pub(super) fn list(transaction: &Transaction<'_>) -> Self {
+    pub(super) fn new(early_expiry: Option<EarlyExpiry>) -> Self {
+        Self {
+            early_expiry,
+            ..Self::default()
+        }
+    }
+
+    /// Adds what `transaction` has changed since the last call.
+    pub(super) fn add_changes(&mut self, transaction: &Transaction<'_>) {
         let find_cached_node = |id| {
             transaction
                 .table
@@ -68,34 +132,30 @@ impl StaleCaches {
                 .ok()
                 .filter(|node| node.may_be_cached())
         };
-        let mut caches = Self {
-            entries: Vec::new(),
-            inodes: BTreeSet::new(),
-            directories: Default::default(),
-            unlinked_ids: Vec::new(),
-        };
-        for inverse in transaction.inverses() {
+        let inverses = &transaction.inverses()[self.inverse_count..];
+        self.inverse_count += inverses.len();
+        let old_entry_count = self.entries.len();
+        for inverse in inverses {
             // A directory whose listing changes gets new times.
             if let Operation::Define(id, Content::Directory(_)) = *inverse
                 && find_cached_node(id).is_some()
             {
-                caches.inodes.insert(id);
+                self.inodes.insert(id);
             }
             if let Operation::SetBase(_) = inverse {
-                caches.directories.insert(ROOT);
+                self.directories.insert(ROOT);
                 let entries = transaction.table.iterate_entries(ROOT, 0);
                 let new_entries = entries.filter(|entry| find_cached_node(entry.node).is_none());
-                caches
-                    .entries
+                self.entries
                     .extend(new_entries.map(|entry| (ROOT, entry.name.into(), false)));
             }
             if let Operation::SetEntry { parent, name, node } = inverse
                 && let Some(directory) = find_cached_node(*parent)
             {
-                caches.directories.insert(*parent);
-                caches.unlinked_ids.extend(node);
+                self.directories.insert(*parent);
+                self.unlinked_ids.extend(node);
                 // A file's other names show its link count.
-                caches.inodes.extend(
+                self.inodes.extend(
                     node.filter(|&id| find_cached_node(id).is_some_and(|node| node.link_count > 0)),
                 );
                 if node.map_or(directory.has_cached_absence, |id| {
@@ -105,13 +165,19 @@ impl StaleCaches {
                     let may_be_revalidated = node.and_then(find_cached_node).is_some_and(|node| {
                         node.lookup_count > 1 || node.io_mode.first_id.is_some()
                     });
-                    caches
-                        .entries
+                    self.entries
                         .push((*parent, name.clone(), may_be_revalidated));
                 }
             }
         }
-        caches
+        if let Some(expiry) = &self.early_expiry {
+            let is_settled = |(parent, _, may_be_revalidated): &mut StaleEntry| {
+                !*may_be_revalidated && !expiry.unsettled_ids.contains(parent)
+            };
+            let entries = Vec::from_iter(self.entries.extract_if(old_entry_count.., is_settled));
+            // If the thread has panicked, `stop` fails.
+            let _ = expiry.sender.send(entries);
+        }
     }
 
     /// Marks the files that only the kernel's stale entries and descriptors still name.
@@ -144,7 +210,7 @@ impl StaleCaches {
 
     /// Returns once no path leads to anything stale. The state must not be locked, since this waits for requests.
     pub(super) fn invalidate(
-        &self,
+        &mut self,
         shared: &Shared,
         unsettled_paths: Vec<Vec<u8>>,
     ) -> io::Result<()> {
@@ -160,27 +226,31 @@ impl StaleCaches {
                 Ok(())
             })?;
         }
+        if let Some(expiry) = self.early_expiry.take() {
+            self.entries.extend(expiry.stop()?);
+        }
         let notifier = shared.notifier.wait();
         let thread_count = get_core_count()
             .min(MAX_THREAD_COUNT)
             .min((self.entries.len() + self.inodes.len()) / NOTIFICATIONS_PER_THREAD);
-        map_on_threads(
-            &self.entries,
-            thread_count,
-            |(parent, name, may_be_revalidated)| {
-                let (parent, name) = (INodeNo(*parent), OsStr::from_bytes(name));
-                if *may_be_revalidated {
-                    // A revalidation takes no lock of the directory, so its late answer would renew an expired entry.
-                    notifier.inval_entry(parent, name)
-                } else {
-                    // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
-                    notifier.expire_entry(parent, name)
-                }
-            },
-        )?;
+        map_on_threads(&self.entries, thread_count, |entry| {
+            notify_entry(notifier, entry)
+        })?;
         map_on_threads(&Vec::from_iter(&self.inodes), thread_count, |&&id| {
             notifier.inval_inode(INodeNo(id), 0, 0)
         })?;
         Ok(())
+    }
+}
+
+fn notify_entry(notifier: &Notifier, entry: &StaleEntry) -> io::Result<()> {
+    let (parent, name, may_be_revalidated) = entry;
+    let (parent, name) = (INodeNo(*parent), OsStr::from_bytes(name));
+    if *may_be_revalidated {
+        // A revalidation takes no lock of the directory, so its late answer would renew an expired entry.
+        notifier.inval_entry(parent, name)
+    } else {
+        // Unlike an invalidation, this leaves it to the next lookup to free the old file's pages.
+        notifier.expire_entry(parent, name)
     }
 }

@@ -30,9 +30,11 @@ mod native;
 mod nodes;
 mod replies;
 mod requester;
+mod scheduling;
 mod searches;
 mod state;
 mod store_client;
+mod throttling;
 mod update;
 mod volume;
 mod writeback;
@@ -67,6 +69,7 @@ use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
 pub(crate) use self::searches::MIN_SEARCH_OPEN_COUNT;
 use self::state::State;
 use self::store_client::StoreClient;
+use self::throttling::SearchThrottle;
 use self::volume::Volume;
 use self::writeback::collect_dirty_pages;
 use super::listener::Listener;
@@ -88,6 +91,7 @@ struct Shared {
     volume: Volume,
     locks: FileLocks,
     mappable_files: MappableFiles,
+    throttle: SearchThrottle,
     notifier: OnceLock<Notifier>,
     /// The major and minor number of the mount's file system.
     device: OnceLock<(u32, u32)>,
@@ -160,6 +164,7 @@ impl MountServer {
             volume: Volume::new(state, files, store),
             locks: FileLocks::default(),
             mappable_files,
+            throttle: SearchThrottle::default(),
             notifier: OnceLock::new(),
             device: OnceLock::new(),
             update_lock: Default::default(),

@@ -29,6 +29,11 @@ impl Searches {
         *count > MIN_SEARCH_OPEN_COUNT && requester.is_known()
     }
 
+    pub(super) fn count_opens(&self, requester: Requester) -> u32 {
+        let search = self.0.get(&requester.0).filter(|_| requester.is_known());
+        search.map_or(0, |&(count, _)| count)
+    }
+
     pub(super) fn record_edit(&mut self, requester: Requester) {
         self.0.remove(&requester.0);
     }

@@ -19,6 +19,7 @@ use weir_os::unix_socket::connect_unix_socket;
 
 use super::backing::get_descriptor_path;
 use super::requester::Requester;
+use super::scheduling::reset_scheduling;
 use crate::mount::CONTENT_SOCKET;
 use crate::mount::objects::SharedObjects;
 use crate::mount::protocol::{BaseOffer, Channel, ContentError, ContentRequest};
@@ -282,6 +283,8 @@ impl StoreClient {
             // The descriptor follows a leaf that moves. Its path is `/` once the leaf's first tree has been unmounted.
             let path = fs::read_link(get_descriptor_path(&self.leaf_directory)).unwrap_or_default();
             if let Some(clone_root) = path.parent().or(self.leaf_path.parent()) {
+                // This thread may be pinned for a search.
+                reset_scheduling(rustix::thread::gettid());
                 (self.start_daemon)(clone_root);
             }
         }

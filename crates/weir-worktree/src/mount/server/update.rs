@@ -10,10 +10,14 @@ use weir_format::Mode;
 use weir_format::path::{iterate_ancestors, split_path, to_path};
 
 use super::backing::NANOSECONDS_PER_SECOND;
+use super::invalidation::StaleCaches;
 use super::nodes::{Attributes, BackingId, Content, Node, NodeId, Operation, ROOT};
 use super::state::Transaction;
 use super::volume::Volume;
 use crate::mount::protocol::{ExpectedFile, FileChange, NewFile, UpdateRequest};
+
+/// The stale caches are listed after this many changes, while the processor still caches their nodes.
+const CHANGES_PER_BATCH: usize = if cfg!(test) { 2 } else { 128 };
 
 /// The backing file of each [`NewFile::Inline`], by path.
 pub(super) type InlineIds = HashMap<Bytes, BackingId>;
@@ -99,6 +103,7 @@ pub(super) fn apply_changes(
     request: &UpdateRequest,
     start_time: u64,
     inline_ids: &InlineIds,
+    stale_caches: &mut StaleCaches,
 ) -> Result<(), UpdateError> {
     let mut updater = Updater {
         volume,
@@ -111,10 +116,13 @@ pub(super) fn apply_changes(
     // A deletion may make room for a directory, or for a file in place of its own.
     let deletions = request.changes.iter().filter(|change| change.new.is_none());
     let writes = request.changes.iter().filter(|change| change.new.is_some());
-    for change in deletions.clone().chain(writes) {
+    for (index, change) in deletions.clone().chain(writes).enumerate() {
         match updater.apply_change(change, inline_ids) {
             Err(UpdateError::Conflict(_)) if request.skips_conflicts => {}
             result => result?,
+        }
+        if index.is_multiple_of(CHANGES_PER_BATCH) {
+            stale_caches.add_changes(updater.transaction);
         }
     }
     for path in deletions
@@ -123,6 +131,7 @@ pub(super) fn apply_changes(
     {
         updater.remove_empty_ancestors(path)?;
     }
+    stale_caches.add_changes(transaction);
     Ok(transaction.apply_operation(Operation::SetMarker(request.marker))?)
 }
 
