@@ -162,15 +162,18 @@ impl Index {
 
     /// Makes this [`Self::from_tree`] of `tree`, to which `changes` lead.
     fn move_to_tree(&mut self, tree: Tree, changes: &[Change]) {
-        let changes = changes
-            .iter()
-            .filter(|change| change.old.is_none() || change.new.is_none());
-        for prefix in BTreeSet::from_iter(changes.map(|change| split_path(&change.path).0)) {
-            if iterate_direct_files(&tree, prefix).next().is_some() {
-                self.directories
-                    .insert(prefix.into(), LazyDirectory::default());
-            } else {
-                self.directories.remove(prefix);
+        fn get_prefix(change: &Change) -> &[u8] {
+            split_path(&change.path).0
+        }
+        for run in changes.chunk_by(|left, right| get_prefix(left) == get_prefix(right)) {
+            let prefix = get_prefix(&run[0]);
+            if run.iter().all(|change| change.new.is_none()) {
+                // This search is the only slow step.
+                if iterate_direct_files(&tree, prefix).next().is_none() {
+                    self.directories.remove(prefix);
+                }
+            } else if run.iter().any(|change| change.old.is_none()) {
+                self.directories.entry(prefix.into()).or_default();
             }
         }
         for directory in self.directories.values_mut() {

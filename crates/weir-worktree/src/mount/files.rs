@@ -263,23 +263,30 @@ impl MountedFiles {
             .is_none()
             .then(|| context.history.load_tree(update.state.id));
         let new_files = new_files.transpose()?;
-        let move_index = || match new_files {
-            Some(files) => tree.cache.move_to_tree(files, &update.changes),
-            None => {
-                let changes = update.changes.iter().map(|change| (change, None));
-                tree.cache.apply_changes(update.state.id, changes, |_| {})
+        let move_index = || {
+            if let Some(files) = new_files {
+                context.measure("index", || tree.cache.move_to_tree(files, &update.changes));
             }
         };
-        let ((), result) = run_concurrently(
-            || context.measure("index", move_index),
-            || context.measure("files", || self.send_update(&request)),
-        );
+        let ((), result) = run_concurrently(move_index, || {
+            context.measure("files", || self.send_update(&request))
+        });
         result?;
         for path in update.overrides.keys() {
             tree.detector.mark_dirty(path);
         }
         if let Some(manifest) = update.new_manifest {
             context.measure("sync", || store_manifest(context, manifest))?;
+            // Applying the changes one by one would decode each of their directories.
+            context.measure("index", || {
+                match context.history.load_tree(update.state.id) {
+                    Ok(files) => tree.cache.move_to_tree(files, &update.changes),
+                    Err(_) => {
+                        let changes = update.changes.iter().map(|change| (change, None));
+                        tree.cache.apply_changes(update.state.id, changes, |_| {})
+                    }
+                }
+            });
             tree.journal
                 .compact_transition(list_overrides(&update.changes, plan));
         }

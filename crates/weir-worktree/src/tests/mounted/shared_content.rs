@@ -5,12 +5,17 @@ use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use memmap2::Mmap;
+use memmap2::{Mmap, MmapMut};
 
 use super::{USES_PASSTHROUGH, run_mounted, truncate_path};
 use crate::mount::{MAX_SEARCH_READ_DURATION, MIN_SEARCH_OPEN_COUNT};
 use crate::tests::fixture::{Fixture, make_files};
 use crate::tests::silent_writes::map_file;
+
+/// `munmap` writes dirty pages back under this process's mmap lock, which the server's threads may need meanwhile.
+fn unmap_file(mapping: MmapMut) {
+    mapping.flush().unwrap();
+}
 
 #[test]
 fn no_edit_changes_another_file_with_the_same_content() {
@@ -22,7 +27,9 @@ fn no_edit_changes_another_file_with_the_same_content() {
             .append(true)
             .open(fixture.get_path("appended"));
         file.unwrap().write_all(b" new").unwrap();
-        map_file(&fixture, "mapped").copy_from_slice(b"new");
+        let mut mapping = map_file(&fixture, "mapped");
+        mapping.copy_from_slice(b"new");
+        unmap_file(mapping);
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(&readers[2]);
         fs::write(format!("/proc/thread-self/fd/{descriptor}"), "other").unwrap();
         File::create(fixture.get_path("truncated")).unwrap();
@@ -87,7 +94,7 @@ fn each_store_through_a_mapping_of_a_new_file_is_found() {
             assert_eq!(fixture.get_status_lines(), [""; 0]);
         }
         mapping.copy_from_slice(b"end");
-        drop(mapping);
+        unmap_file(mapping);
         assert_eq!(fixture.get_status_lines(), ["modified file"]);
         fixture.commit(&[]).unwrap();
         assert_eq!(fs::read(fixture.get_path("file")).unwrap(), b"end");
