@@ -4,7 +4,7 @@ use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::io;
 
-use bstr::BStr;
+use bstr::{BStr, ByteSlice};
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
@@ -130,6 +130,15 @@ impl<'a> CommitGraph<'a> {
     pub(crate) fn require_object(&self, id: ObjectId) -> io::Result<Vec<u8>> {
         self.read_object(id)?
             .ok_or_else(|| io::Error::other(format!("the git object {id} is missing")))
+    }
+
+    /// Returns what git's copy of the commit `id` keeps: the author, the author's time and the subject.
+    pub(crate) fn read_identity(&self, id: ObjectId) -> io::Result<Option<Vec<u8>>> {
+        let object = self.read_object(id)?.unwrap_or_default();
+        let mut lines = object.lines();
+        let author = lines.find(|line| line.starts_with(b"author "));
+        let subject = lines.skip_while(|line| !line.is_empty()).nth(1);
+        Ok(author.map(|author| [author, subject.unwrap_or_default()].concat()))
     }
 
     /// Returns the parents in the commit `id`.

@@ -24,7 +24,7 @@ use crate::index::{Entry, Index, Replacement};
 use crate::index_diff::{IndexDiff, TREE_EXTENSION};
 use crate::input::open_regular_file;
 use crate::monitor::add_monitor_extensions;
-use crate::objects::{ObjectCache, choose_thread_count};
+use crate::objects::choose_thread_count;
 use crate::record::Record;
 use crate::resets::hash_file;
 use crate::tree::{EditRule, TreeBuilder};
@@ -97,10 +97,9 @@ impl<'a> IndexBase<'a> {
         files: &Files,
         target: &Target<'_>,
         (staged, kept_state): (StagedFiles<'_>, &IndexState),
-        (trees, mut objects): (TreeBuilder<'_>, ObjectCache<'_>),
+        mut trees: TreeBuilder<'_>,
     ) -> Result<(PathBuf, bool)> {
-        let read_tree = |id| trees.store.read_tree(id, &mut objects);
-        let diff = IndexDiff::compute(&self.old_index, trees.root_id, read_tree)?;
+        let diff = IndexDiff::compute(&self.old_index, trees.root_id, |id| trees.read_tree(id))?;
         // An edit of the same size in the second of a file's stat data would go unnoticed once the index is newer.
         let paths = (self.scan.changed_paths.iter().chain(&self.rewritten_paths))
             .chain(kept_state.hidden_files.keys().map(|path| &path.0))
@@ -218,10 +217,8 @@ pub(crate) fn stage_files<'a>(
     target: &Target<'a>,
     kept_state: &'a IndexState,
     trees: &mut TreeBuilder<'_>,
-    objects: &mut ObjectCache<'_>,
 ) -> Result<StagedFiles<'a>> {
-    let head_tree_id =
-        trees.write_manifest_tree(target.position.parents.first().copied(), objects)?;
+    let head_tree_id = trees.write_manifest_tree(target.position.parents.first().copied())?;
     let mut merged_files = BTreeMap::from_iter(target.merged_files.iter().copied());
     let conflicted_paths = BTreeSet::from_iter(target.conflicted_paths.iter().copied());
     merged_files.extend(conflicted_paths.iter().map(|&path| (path, None)));
@@ -239,20 +236,20 @@ pub(crate) fn stage_files<'a>(
         _ => None,
     };
     if merged_submodules.is_some() {
-        trees.remove_submodules(objects)?;
+        trees.remove_submodules()?;
     }
-    trees.set_files(&Vec::from_iter(merged_files.clone()), objects)?;
-    trees.add_submodules(merged_submodules.unwrap_or_default(), objects)?;
+    trees.set_files(&Vec::from_iter(merged_files.clone()))?;
+    trees.add_submodules(merged_submodules.unwrap_or_default())?;
     let added_files = kept_state.added_files.iter();
     let mut added_files =
         Vec::from_iter(added_files.map(|(path, added)| (&*path.0, Some(added.file))));
     added_files.retain(|(path, _)| !conflicted_paths.contains(path));
-    trees.edit_root(&added_files, EditRule::AddIfFree, objects)?;
+    trees.edit_root(&added_files, EditRule::AddIfFree)?;
     let added_paths = added_files.iter().map(|&(path, _)| path);
     Ok(StagedFiles {
         head_tree_id,
         paths: merged_files.into_keys().chain(added_paths).collect(),
-        conflict_stages: list_conflict_stages(target, objects)?,
+        conflict_stages: list_conflict_stages(target, &mut trees.objects)?,
     })
 }
 

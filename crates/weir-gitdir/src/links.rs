@@ -61,11 +61,7 @@ impl KnownAncestry {
             base_ids: HashSet::default(),
             lacks_history: false,
         };
-        let manifest_ids = HashMap::from_iter(
-            records
-                .iter()
-                .map(|record| (record.git_id, record.manifest_id)),
-        );
+        let manifest_ids = map_manifest_ids(records);
         // A manifest with a complete commit needs no query, also if a later cut has given it another commit.
         let complete_records = records
             .iter()
@@ -116,6 +112,10 @@ impl KnownAncestry {
         {
             ancestors.push(ancestor);
         }
+    }
+
+    fn add_uncertain_id(&mut self, boundary_id: Id, id: Id) {
+        self.uncertain_ids.entry(boundary_id).or_default().push(id);
     }
 
     fn add_compared_id(&mut self, boundary_id: Id, id: Id) {
@@ -196,10 +196,7 @@ impl KnownAncestry {
             while let Some(head_id) = queue.pop_front() {
                 let is_used = used_ids.contains(&head_id) && used_ids.contains(&boundary_id);
                 if answers.len() >= MAX_ANSWER_COUNT {
-                    self.uncertain_ids
-                        .entry(boundary_id)
-                        .or_default()
-                        .push(head_id);
+                    self.add_uncertain_id(boundary_id, head_id);
                     break;
                 }
                 if is_used {
@@ -227,10 +224,7 @@ impl KnownAncestry {
                         });
                         open_ids.sort();
                         if open_ids.contains(&head_id) {
-                            self.uncertain_ids
-                                .entry(boundary_id)
-                                .or_default()
-                                .push(head_id);
+                            self.add_uncertain_id(boundary_id, head_id);
                         } else {
                             queue.extend(self.remove_ancestors(open_ids));
                         }
@@ -245,10 +239,7 @@ impl KnownAncestry {
                 if missing_ids.is_empty() {
                     self.add_compared_id(boundary_id, head_id);
                 } else if is_used {
-                    self.uncertain_ids
-                        .entry(boundary_id)
-                        .or_default()
-                        .push(head_id);
+                    self.add_uncertain_id(boundary_id, head_id);
                     self.missing_base_ids.extend(missing_ids);
                     self.lacks_history = true;
                 }
@@ -319,11 +310,7 @@ impl KnownAncestry {
             .filter(|record| current_ids.get(&record.manifest_id) == Some(&record.git_id));
         main_ids.extend(current_records.map(|record| (record.manifest_id, record.git_id)));
         let get_git_id = |id: &Id| main_ids.get(id).copied();
-        let manifest_ids = HashMap::from_iter(
-            records
-                .iter()
-                .map(|record| (record.git_id, record.manifest_id)),
-        );
+        let manifest_ids = map_manifest_ids(records);
         for record in &mut *records {
             let id = record.manifest_id;
             let compared_ids = self.compared_ids.get(&id).cloned().unwrap_or_default();
@@ -397,11 +384,7 @@ impl KnownAncestry {
 
 /// Whether the links among `records` lead from the manifest `later_id` to the manifest `id`.
 pub(crate) fn is_recorded_ancestor(records: &[CommitRecord], id: Id, later_id: Id) -> bool {
-    let manifest_ids = HashMap::from_iter(
-        records
-            .iter()
-            .map(|record| (record.git_id, record.manifest_id)),
-    );
+    let manifest_ids = map_manifest_ids(records);
     let mut ancestors: HashMap<Id, Vec<Id>> = HashMap::default();
     for record in records {
         let ids = record
@@ -413,6 +396,13 @@ pub(crate) fn is_recorded_ancestor(records: &[CommitRecord], id: Id, later_id: I
         ancestors.get(&id).map_or(&[], Vec::as_slice)
     })
     .contains(&id)
+}
+
+fn map_manifest_ids(records: &[CommitRecord]) -> HashMap<ObjectId, Id> {
+    (records
+        .iter()
+        .map(|record| (record.git_id, record.manifest_id)))
+    .collect()
 }
 
 fn walk_graph<'a>(start_ids: &[Id], get_edges: impl Fn(Id) -> &'a [Id]) -> HashSet<Id> {

@@ -85,17 +85,9 @@ pub(crate) fn migrate_commits(
     }
     let old_record = record.clone();
     let graph = CommitGraph::open(files, &old_record);
-    let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
     record.commits.clear();
-    let mut trees = TreeBuilder::open(record, target.history, &mut objects)?;
-    let mut writer = CommitWriter {
-        target,
-        directory_id: &record.directory_id,
-        objects: &mut objects,
-        trees: &mut trees,
-        records: &mut record.commits,
-        new_commits: &mut HashMap::default(),
-    };
+    let mut trees = TreeBuilder::open(files, record, target.history, target.shared_packs)?;
+    let mut writer = CommitWriter::new(target, record, &mut trees);
     let mut new_ids = IdMap::default();
     for old in &old_record.commits {
         if writer.has_manifest(old.manifest_id)? {
@@ -118,19 +110,19 @@ pub(crate) fn migrate_commits(
                 record.grafts.retain(|[old_id, _]| *old_id != id);
                 record
                     .grafts
-                    .push([id, objects.write_object(kind, &graft)?]);
+                    .push([id, trees.objects.write_object(kind, &graft)?]);
             }
         }
     }
     let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
     for (name, id) in refs.list_targets()? {
         if name.starts_with("refs/notes/")
-            && let Some(new_id) = copy_notes(id, &graph, &mut objects, &new_ids)?
+            && let Some(new_id) = copy_notes(id, &graph, &mut trees.objects, &new_ids)?
         {
             new_ids.insert(id, new_id);
         }
     }
-    record.packs = objects.finish()?;
+    record.packs = trees.objects.detach_pack()()?;
     // An index from 0.4.0 lacks the SHA-256 submodules, which git would take for staged deletions.
     if record.aliased_submodule_ids.is_none()
         && !trees.aliased_submodule_ids.is_empty()

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_object::Kind;
 use parking_lot::Mutex;
@@ -52,6 +52,8 @@ pub(crate) struct ObjectCache<'a> {
     /// Oldest first.
     private_packs: Vec<PrivatePack>,
     writer: Option<PackWriter>,
+    /// The commits in `writer`.
+    new_commits: HashMap<ObjectId, Vec<u8>>,
 }
 
 impl<'a> ObjectCache<'a> {
@@ -83,6 +85,7 @@ impl<'a> ObjectCache<'a> {
             pack_set,
             private_packs,
             writer: None,
+            new_commits: HashMap::default(),
         })
     }
 
@@ -102,6 +105,9 @@ impl<'a> ObjectCache<'a> {
     /// Writes an object, unless a private pack has it.
     pub(crate) fn write_object(&mut self, kind: Kind, object: &[u8]) -> io::Result<ObjectId> {
         let id = hash_object(kind, object)?;
+        if kind == Kind::Commit && !self.contains(id) {
+            self.new_commits.insert(id, object.to_vec());
+        }
         self.write_hashed_object(kind, id, object).map(|()| id)
     }
 
@@ -119,8 +125,11 @@ impl<'a> ObjectCache<'a> {
             .add_entry(id, &encode_stored_entry(kind, object))
     }
 
-    /// Returns the tree or commit `id`, which an earlier update wrote.
+    /// Returns the tree or commit `id`. Only a commit can be from this update.
     pub(crate) fn read_object(&mut self, id: ObjectId) -> io::Result<Vec<u8>> {
+        if let Some(object) = self.new_commits.get(&id) {
+            return Ok(object.clone());
+        }
         for PrivatePack { pack, index, file } in self.private_packs.iter_mut().rev() {
             if let Some(entry_index) = index.lookup(id) {
                 let offset = index
@@ -278,7 +287,7 @@ impl<'a> ObjectCache<'a> {
     }
 
     /// Ends the writing. The result makes the new objects readable, without an fsync, and returns all packs.
-    pub(crate) fn detach_new_pack(&mut self) -> impl FnOnce() -> io::Result<PackSet> + use<> {
+    pub(crate) fn detach_pack(&mut self) -> impl FnOnce() -> io::Result<PackSet> + use<> {
         let (writer, mut pack_set) = (self.writer.take(), self.pack_set.clone());
         let directory = self.files.join(PACK_DIRECTORY);
         move || {
@@ -287,10 +296,5 @@ impl<'a> ObjectCache<'a> {
             }
             Ok(pack_set)
         }
-    }
-
-    /// Calls the result of [`Self::detach_new_pack`].
-    pub(crate) fn finish(mut self) -> io::Result<PackSet> {
-        self.detach_new_pack()()
     }
 }

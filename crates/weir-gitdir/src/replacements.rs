@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bstr::ByteSlice;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use gix_hash::ObjectId;
 use gix_object::Kind;
 use weir_format::Id;
@@ -19,14 +19,13 @@ const REPLACEMENT_HEADER: &str = "weir-replaces";
 /// The author and committer of each commit that stands for no single manifest.
 pub(crate) const IDENTITY: &str = "weir <weir>";
 
-/// Writes the replacement of each commit with linked parents, and returns its ref. `new_commits` are not readable yet.
+/// Writes the replacement of each commit with linked parents, and returns its ref.
 ///
 /// While a commit has hidden parents, a range such as `main..BRANCH` includes commits that `main` may contain. Each one of
 /// `landed_ids` then repeats its parent, since `git rebase` skips merges. A merge precedes each root, and stops `git cherry-pick`.
 pub(crate) fn write_replacements(
     records: &[CommitRecord],
     landed_ids: &HashSet<Id>,
-    new_commits: &HashMap<ObjectId, Vec<u8>>,
     objects: &mut ObjectCache<'_>,
 ) -> io::Result<BTreeMap<String, ObjectId>> {
     let mut refs = BTreeMap::new();
@@ -46,10 +45,7 @@ pub(crate) fn write_replacements(
         if parents == record.parents && !record.is_summary() {
             continue;
         }
-        let original = match new_commits.get(&record.git_id) {
-            Some(object) => object.clone(),
-            None => objects.read_object(record.git_id)?,
-        };
+        let original = objects.read_object(record.git_id)?;
         let (headers, message) =
             original.split_at(original.find(b"\n\n").unwrap_or(original.len()));
         let mut lines = headers.split(|&byte| byte == b'\n');

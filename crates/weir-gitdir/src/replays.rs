@@ -4,7 +4,6 @@
 
 use std::io;
 
-use bstr::BString;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_object::CommitRef;
@@ -35,11 +34,13 @@ pub(crate) fn find_replayed_commit(
         .map_or(0, |index| index + 1);
     let mut identities = HashSet::default();
     for id in list_unrelated_commits(graph, &record.directory_id, &entries, first_index)? {
-        identities.extend(read_identity(graph, id)?);
+        identities.extend(graph.read_identity(id)?);
     }
     for id in private_ids {
         if !identities.is_empty()
-            && read_identity(graph, id)?.is_some_and(|identity| identities.contains(&identity))
+            && graph
+                .read_identity(id)?
+                .is_some_and(|identity| identities.contains(&identity))
         {
             return Ok(Some(id));
         }
@@ -100,11 +101,4 @@ fn is_related(
     };
     relations.extend(walked_ids.into_iter().map(|id| (id, result)));
     Ok(result)
-}
-
-/// Returns the author line and the subject of the commit `id`, if it is present and well-formed.
-fn read_identity(graph: &CommitGraph<'_>, id: ObjectId) -> io::Result<Option<[BString; 2]>> {
-    let object = graph.read_object(id)?.unwrap_or_default();
-    let commit = CommitRef::from_bytes(&object, HASH_KIND).ok();
-    Ok(commit.map(|commit| [commit.author.into(), commit.message_summary().into_owned()]))
 }

@@ -19,9 +19,10 @@ use weir_history::{
 };
 
 use crate::error::convert_error;
+use crate::files::Files;
 use crate::objects::{ObjectCache, hash_object};
 use crate::record::Record;
-use crate::{HASH_KIND, Result};
+use crate::{HASH_KIND, Result, SharedPacks};
 
 /// A file, symlink or submodule, as git names it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,24 +169,90 @@ pub(crate) enum EditRule {
     RemoveOnlySubmodules,
 }
 
-/// The tree objects of a git directory, and new ones.
-#[derive(Default)]
-pub(crate) struct TreeStore {
+/// Writes the blobs and the trees of manifests.
+pub(crate) struct TreeBuilder<'a> {
+    history: &'a History,
+    pub objects: ObjectCache<'a>,
     new_trees: HashMap<ObjectId, Arc<Vec<u8>>>,
-    /// Those of `new_trees` that have not been given to a pack.
+    /// Those of `new_trees` that have not been given to a pack. Beside submodules, a few are in no commit.
     unwritten_ids: Vec<ObjectId>,
+    /// The manifest that `root_id` stands for, unless it has been edited since.
+    pub manifest_id: Option<Id>,
+    pub root_id: ObjectId,
+    /// The root trees that have been written, by manifest.
+    written_ids: HashMap<Id, ObjectId>,
+    /// The SHA-256 ids of the submodules in the trees that were written.
+    pub aliased_submodule_ids: BTreeSet<String>,
 }
 
-impl TreeStore {
-    pub(crate) fn read_tree(
-        &self,
-        id: ObjectId,
-        objects: &mut ObjectCache<'_>,
-    ) -> io::Result<Arc<Vec<u8>>> {
+impl<'a> TreeBuilder<'a> {
+    /// Starts from the tree of the position in `record`, or of another of its commits, or from the empty tree.
+    pub(crate) fn open(
+        files: &'a Files,
+        record: &Record,
+        history: &'a History,
+        shared_packs: &'a Arc<SharedPacks>,
+    ) -> Result<Self> {
+        let mut builder = Self {
+            history,
+            objects: ObjectCache::open(files, &record.packs, shared_packs)?,
+            new_trees: HashMap::default(),
+            unwritten_ids: Vec::new(),
+            manifest_id: None,
+            root_id: HASH_KIND.empty_tree(),
+            written_ids: HashMap::default(),
+            aliased_submodule_ids: BTreeSet::new(),
+        };
+        // A reclone may have dropped the manifest.
+        if let Some(commit) = record.find_position_commit().or(record.commits.last())
+            && history.load_tree(commit.manifest_id).is_ok()
+        {
+            builder.manifest_id = Some(commit.manifest_id);
+            let object = builder.objects.read_object(commit.git_id)?;
+            builder.root_id = CommitRefIter::from_bytes(&object, HASH_KIND)
+                .tree_id()
+                .map_err(convert_error)?;
+        }
+        Ok(builder)
+    }
+
+    /// Moves to the manifest `id`, writes the blobs and trees that `objects` lacks, and returns the root tree.
+    pub(crate) fn write_manifest_tree(&mut self, id: Option<Id>) -> Result<ObjectId> {
+        match id.map_or(Some(HASH_KIND.empty_tree()), |id| {
+            self.written_ids.get(&id).copied()
+        }) {
+            Some(root_id) => (self.root_id, self.manifest_id) = (root_id, id),
+            None => self.apply_changes(id, &self.history.diff(self.manifest_id, id)?)?,
+        }
+        Ok(self.root_id)
+    }
+
+    /// As [`Self::write_manifest_tree`], given the `changes` from the current manifest to `id`.
+    pub(crate) fn apply_changes(&mut self, id: Option<Id>, changes: &[Change]) -> Result<()> {
+        if id != self.manifest_id {
+            self.remove_submodules()?;
+            self.set_files(&Vec::from_iter(
+                changes.iter().map(|change| (&*change.path, change.new)),
+            ))?;
+            self.add_submodules(self.list_submodules(id)?)?;
+            if self.root_id.is_empty_tree() {
+                self.objects.write_object(Kind::Tree, b"")?;
+            }
+            for id in self.unwritten_ids.drain(..) {
+                self.objects
+                    .write_hashed_object(Kind::Tree, id, &self.new_trees[&id])?;
+            }
+        }
+        self.manifest_id = id;
+        self.written_ids.extend(id.map(|id| (id, self.root_id)));
+        Ok(())
+    }
+
+    pub(crate) fn read_tree(&mut self, id: ObjectId) -> io::Result<Arc<Vec<u8>>> {
         match self.new_trees.get(&id) {
             Some(object) => Ok(Arc::clone(object)),
             None if id.is_empty_tree() => Ok(Arc::default()),
-            None => objects.read_object(id).map(Arc::new),
+            None => self.objects.read_object(id).map(Arc::new),
         }
     }
 
@@ -195,13 +262,13 @@ impl TreeStore {
         id: ObjectId,
         prefix_length: usize,
         changes: &[(&[u8], Option<GitFile>)],
-        (rule, objects): (EditRule, &mut ObjectCache<'_>),
+        rule: EditRule,
     ) -> io::Result<ObjectId> {
         if changes.is_empty() {
             return Ok(id);
         }
         check_directory_depth(prefix_length)?;
-        let old_object = self.read_tree(id, objects)?;
+        let old_object = self.read_tree(id)?;
         let entries = parse_tree(&old_object)?;
         let get_offset = |index: usize| {
             entries
@@ -229,12 +296,7 @@ impl TreeStore {
                     .take_while(|(path, _)| path.starts_with(prefix))
                     .count();
                 let old_id = old_file.map_or(HASH_KIND.empty_tree(), |file| file.id);
-                let id = self.edit_tree(
-                    old_id,
-                    prefix.len(),
-                    &changes[..change_count],
-                    (rule, objects),
-                )?;
+                let id = self.edit_tree(old_id, prefix.len(), &changes[..change_count], rule)?;
                 new_file = (!id.is_empty_tree()).then_some(GitFile {
                     mode: Mode::DIR,
                     id,
@@ -260,92 +322,6 @@ impl TreeStore {
         Ok(id)
     }
 
-    /// Writes the new trees. Beside submodules, a few of them are in no commit.
-    fn write_trees(&mut self, root_id: ObjectId, objects: &mut ObjectCache<'_>) -> io::Result<()> {
-        if root_id.is_empty_tree() {
-            objects.write_hashed_object(Kind::Tree, root_id, b"")?;
-        }
-        let mut ids = self.unwritten_ids.drain(..);
-        ids.try_for_each(|id| objects.write_hashed_object(Kind::Tree, id, &self.new_trees[&id]))
-    }
-}
-
-pub(crate) struct TreeBuilder<'a> {
-    history: &'a History,
-    pub store: TreeStore,
-    /// The manifest that `root_id` stands for, unless it has been edited since.
-    pub manifest_id: Option<Id>,
-    pub root_id: ObjectId,
-    /// The root trees that have been written, by manifest.
-    written_ids: HashMap<Id, ObjectId>,
-    /// The SHA-256 ids of the submodules in the trees that were written.
-    pub aliased_submodule_ids: BTreeSet<String>,
-}
-
-impl<'a> TreeBuilder<'a> {
-    /// Starts from the tree of the position in `record`, or of another of its commits, or from the empty tree.
-    pub(crate) fn open(
-        record: &Record,
-        history: &'a History,
-        objects: &mut ObjectCache<'_>,
-    ) -> Result<Self> {
-        let mut builder = Self {
-            history,
-            store: TreeStore::default(),
-            manifest_id: None,
-            root_id: HASH_KIND.empty_tree(),
-            written_ids: HashMap::default(),
-            aliased_submodule_ids: BTreeSet::new(),
-        };
-        // A reclone may have dropped the manifest.
-        if let Some(commit) = record.find_position_commit().or(record.commits.last())
-            && history.load_tree(commit.manifest_id).is_ok()
-        {
-            builder.manifest_id = Some(commit.manifest_id);
-            let object = objects.read_object(commit.git_id)?;
-            builder.root_id = CommitRefIter::from_bytes(&object, HASH_KIND)
-                .tree_id()
-                .map_err(convert_error)?;
-        }
-        Ok(builder)
-    }
-
-    /// Moves to the manifest `id`, writes the blobs and trees that `objects` lacks, and returns the root tree.
-    pub(crate) fn write_manifest_tree(
-        &mut self,
-        id: Option<Id>,
-        objects: &mut ObjectCache<'_>,
-    ) -> Result<ObjectId> {
-        match id.map_or(Some(HASH_KIND.empty_tree()), |id| {
-            self.written_ids.get(&id).copied()
-        }) {
-            Some(root_id) => (self.root_id, self.manifest_id) = (root_id, id),
-            None => self.apply_changes(id, &self.history.diff(self.manifest_id, id)?, objects)?,
-        }
-        Ok(self.root_id)
-    }
-
-    /// As [`Self::write_manifest_tree`], given the `changes` from the current manifest to `id`.
-    pub(crate) fn apply_changes(
-        &mut self,
-        id: Option<Id>,
-        changes: &[Change],
-        objects: &mut ObjectCache<'_>,
-    ) -> Result<()> {
-        if id != self.manifest_id {
-            self.remove_submodules(objects)?;
-            self.set_files(
-                &Vec::from_iter(changes.iter().map(|change| (&*change.path, change.new))),
-                objects,
-            )?;
-            self.add_submodules(self.list_submodules(id)?, objects)?;
-            self.store.write_trees(self.root_id, objects)?;
-        }
-        self.manifest_id = id;
-        self.written_ids.extend(id.map(|id| (id, self.root_id)));
-        Ok(())
-    }
-
     fn list_submodules(&self, id: Option<Id>) -> Result<Submodules> {
         let manifest = id.map(|id| self.history.read_manifest(id)).transpose()?;
         Ok(manifest
@@ -354,18 +330,14 @@ impl<'a> TreeBuilder<'a> {
     }
 
     /// Removes the submodules of the current manifest.
-    pub(crate) fn remove_submodules(&mut self, objects: &mut ObjectCache<'_>) -> Result<()> {
+    pub(crate) fn remove_submodules(&mut self) -> Result<()> {
         let submodules = self.list_submodules(self.manifest_id)?;
         let changes = Vec::from_iter(submodules.keys().map(|path| (&path[..], None)));
-        self.edit_root(&changes, EditRule::RemoveOnlySubmodules, objects)
+        self.edit_root(&changes, EditRule::RemoveOnlySubmodules)
     }
 
     /// Files take precedence.
-    pub(crate) fn add_submodules(
-        &mut self,
-        submodules: Submodules,
-        objects: &mut ObjectCache<'_>,
-    ) -> Result<()> {
+    pub(crate) fn add_submodules(&mut self, submodules: Submodules) -> Result<()> {
         let mut changes = Vec::new();
         for (path, commit) in &submodules {
             let sha1_id = convert_submodule_id(commit, SHA1_ID_LENGTH);
@@ -384,19 +356,18 @@ impl<'a> TreeBuilder<'a> {
                 ));
             }
         }
-        self.edit_root(&changes, EditRule::AddIfFree, objects)
+        self.edit_root(&changes, EditRule::AddIfFree)
     }
 
     /// Sets or removes `files`, which are sorted by path, and writes their blobs.
-    pub(crate) fn set_files(
-        &mut self,
-        files: &[(&[u8], Option<FileState>)],
-        objects: &mut ObjectCache<'_>,
-    ) -> Result<()> {
-        let git_files =
-            GitFile::write_files(files.iter().map(|&(_, file)| file), self.history, objects)?;
+    pub(crate) fn set_files(&mut self, files: &[(&[u8], Option<FileState>)]) -> Result<()> {
+        let git_files = GitFile::write_files(
+            files.iter().map(|&(_, file)| file),
+            self.history,
+            &mut self.objects,
+        )?;
         let changes = Vec::from_iter(files.iter().map(|&(path, _)| path).zip(git_files));
-        self.edit_root(&changes, EditRule::Replace, objects)
+        self.edit_root(&changes, EditRule::Replace)
     }
 
     /// Applies `changes`, which are sorted by path, without writing a tree.
@@ -404,11 +375,8 @@ impl<'a> TreeBuilder<'a> {
         &mut self,
         changes: &[(&[u8], Option<GitFile>)],
         rule: EditRule,
-        objects: &mut ObjectCache<'_>,
     ) -> Result<()> {
-        self.root_id = self
-            .store
-            .edit_tree(self.root_id, 0, changes, (rule, objects))?;
+        self.root_id = self.edit_tree(self.root_id, 0, changes, rule)?;
         Ok(())
     }
 }

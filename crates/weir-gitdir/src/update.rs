@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use foldhash::HashMap;
 use gix_hash::ObjectId;
 use weir_format::Id;
 use weir_format::path::is_within;
@@ -16,7 +15,6 @@ use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
 use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
 use crate::links::KnownAncestry;
-use crate::objects::ObjectCache;
 use crate::prune::find_used_commits;
 use crate::record::{CommitRecord, Record};
 use crate::reflog::read_last_reflog_entry;
@@ -136,13 +134,12 @@ pub(crate) fn read_old_state<'a>(
 }
 
 /// Writes the commits of the position, the merge bases, the gap commits and the replacements.
-pub(crate) fn write_history<'a>(
+pub(crate) fn write_history(
     files: &Files,
     record: &mut Record,
     target: &Target<'_>,
     old: &OldState<'_>,
-    trees: &mut TreeBuilder<'a>,
-    objects: &mut ObjectCache<'a>,
+    trees: &mut TreeBuilder<'_>,
 ) -> Result<LinkedHistory> {
     let head_ids = [
         old.head.commit.as_slice(),
@@ -160,59 +157,43 @@ pub(crate) fn write_history<'a>(
     let mut used_ids = Vec::from_iter(private_bases.iter().map(|&(id, _)| id));
     drop(graph);
 
-    let mut new_commits = HashMap::default();
-    let mut writer = CommitWriter {
-        target,
-        directory_id: &record.directory_id,
-        objects,
-        trees,
-        records: &mut record.commits,
-        new_commits: &mut new_commits,
-    };
     let previous_main = record.refs.get(&format!("{REMOTE_PREFIX}{MAIN_BRANCH}"));
-    let mut written =
-        writer.write_history(private_bases, previous_main.copied(), record.unlanded_fork)?;
-    record.unlanded_fork = written.unlanded_fork;
+    let (previous_main, previous_fork) = (previous_main.copied(), record.unlanded_fork);
+    let mut writer = CommitWriter::new(target, record, trees);
+    let mut written = writer.write_history(private_bases, previous_main, previous_fork)?;
     used_ids.extend(written.git_ids.keys());
     let ancestry = writer.write_merge_bases(used_ids.clone())?;
     written.advance_main(&ancestry);
+    record.unlanded_fork = written.unlanded_fork;
     let mut history = LinkedHistory {
         written,
         ancestry,
         used_ids,
         replacements: BTreeMap::new(),
     };
-    history.link_commits(files, record, target, &gaps, new_commits, (trees, objects))?;
+    history.link_commits(files, record, target, &gaps, trees)?;
     Ok(history)
 }
 
 impl LinkedHistory {
     /// Links the commits of `record`, inserts their gap commits, and writes the replacements.
-    fn link_commits<'a>(
+    fn link_commits(
         &mut self,
         files: &Files,
         record: &mut Record,
         target: &Target<'_>,
         old_gaps: &[CommitRecord],
-        mut new_commits: HashMap<ObjectId, Vec<u8>>,
-        (trees, objects): (&mut TreeBuilder<'a>, &mut ObjectCache<'a>),
+        trees: &mut TreeBuilder<'_>,
     ) -> Result<()> {
         self.ancestry
             .link_commits(&mut record.commits, &self.written.git_ids);
-        let mut writer = CommitWriter {
-            target,
-            directory_id: &record.directory_id,
-            objects,
-            trees,
-            records: &mut record.commits,
-            new_commits: &mut new_commits,
-        };
+        let mut writer = CommitWriter::new(target, record, trees);
         self.written.lacks_history |= writer.insert_gap_commits(old_gaps, &self.used_ids)?;
         let aliased_ids = record.aliased_submodule_ids.get_or_insert_default();
         aliased_ids.append(&mut trees.aliased_submodule_ids);
         let graph = CommitGraph::open(files, record);
         let landed_ids = &self.ancestry.landed_ids;
-        self.replacements = write_replacements(&record.commits, landed_ids, &new_commits, objects)?;
+        self.replacements = write_replacements(&record.commits, landed_ids, &mut trees.objects)?;
         // A graft ends when `git gc` has deleted its private commit.
         for &[id, graft_id] in record.grafts.iter().filter(|[id, _]| graph.contains(*id)) {
             self.written
@@ -344,13 +325,9 @@ fn prune_history(
         .commits
         .retain(|commit| used_ids.contains(&commit.git_id));
     // The gap commits are inserted again, for exactly the commits that remain.
-    let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
-    let writers = (
-        &mut TreeBuilder::open(record, target.history, &mut objects)?,
-        &mut objects,
-    );
-    history.link_commits(files, record, target, &gaps, HashMap::default(), writers)?;
-    record.packs = objects.finish()?;
+    let mut trees = TreeBuilder::open(files, record, target.history, target.shared_packs)?;
+    history.link_commits(files, record, target, &gaps, &mut trees)?;
+    record.packs = trees.objects.detach_pack()()?;
     record.packs.has_obsolete_link = false;
     record.packs.has_unused_objects = true;
     Ok(())

@@ -9,7 +9,6 @@ use gix_object::Kind;
 use weir_history::History;
 
 use super::GitDirectory;
-use crate::objects::ObjectCache;
 use crate::pack_set::{ALTERNATE_DIRECTORY, MAX_PRIVATE_PACK_COUNT};
 use crate::prune::PackMaintenance;
 use crate::record::{RECORD_VERSION, Record};
@@ -28,28 +27,26 @@ impl GitDirectory {
             return Ok(());
         }
         let mut record = self.record.clone();
-        let mut objects = ObjectCache::open(&self.files, &record.packs, shared_packs)?;
-        let mut trees = TreeBuilder::open(&Record::default(), history, &mut objects)?;
+        let commits = std::mem::take(&mut record.commits);
+        let mut trees = TreeBuilder::open(&self.files, &record, history, shared_packs)?;
         let mut lost_ids = HashSet::default();
-        for commit in &record.commits {
-            let mut is_present = objects.contains(commit.git_id);
+        for commit in commits {
+            let mut is_present = trees.objects.contains(commit.git_id);
             // A reclone may have dropped the manifest.
             if let Ok(manifest) = history.read_manifest(commit.manifest_id) {
-                let tree_id = trees.write_manifest_tree(Some(commit.manifest_id), &mut objects)?;
+                let tree_id = trees.write_manifest_tree(Some(commit.manifest_id))?;
                 let object = commit.encode(&manifest, tree_id, &record.directory_id);
-                is_present |= objects.write_object(Kind::Commit, &object)? == commit.git_id;
+                is_present |= trees.objects.write_object(Kind::Commit, &object)? == commit.git_id;
             }
-            if !is_present || commit.parents.iter().any(|id| lost_ids.contains(id)) {
+            is_present &= !commit.parents.iter().any(|id| lost_ids.contains(id));
+            // The migration replaces the commits of an earlier release, which had another encoding.
+            if is_present || record.version < RECORD_VERSION {
+                record.commits.push(commit);
+            } else {
                 lost_ids.insert(commit.git_id);
             }
         }
-        // The migration replaces the commits of an earlier release, which had another encoding.
-        if record.version == RECORD_VERSION {
-            record
-                .commits
-                .retain(|commit| !lost_ids.contains(&commit.git_id));
-        }
-        (record.packs, record.has_lost_pack) = (objects.finish()?, true);
+        (record.packs, record.has_lost_pack) = (trees.objects.detach_pack()()?, true);
         self.save_record(record)
     }
 

@@ -12,7 +12,6 @@ use crate::files::PRIVATE_DIRECTORY;
 use crate::index_state::IndexVersion;
 use crate::index_update::{IndexBase, stage_files};
 use crate::migration::{migrate_commits, replace_migrated_ids};
-use crate::objects::ObjectCache;
 use crate::record::{RECORD_VERSION, Record};
 use crate::tree::TreeBuilder;
 use crate::update::{exclude_metadata_directory, prepare_refs, read_old_state, write_history};
@@ -68,8 +67,7 @@ impl GitDirectory {
         }
         (self.index_version, self.old_index.index) = (None, None);
 
-        let mut objects = ObjectCache::open(files, &record.packs, target.shared_packs)?;
-        let mut trees = TreeBuilder::open(&record, target.history, &mut objects)?;
+        let mut trees = TreeBuilder::open(files, &record, target.history, target.shared_packs)?;
         // The other commits are near this one.
         let head_id = target.position.parents.first().copied();
         let changes = &match diff {
@@ -78,17 +76,16 @@ impl GitDirectory {
         };
         let (kept_state, needs_blobs) = (record.index.clone(), take(&mut record.has_lost_pack));
         let write_objects = || {
-            trees.apply_changes(head_id, changes, &mut objects)?;
-            let history =
-                write_history(files, &mut record, target, &old, &mut trees, &mut objects)?;
-            let staged = (has_moved || needs_blobs)
-                .then(|| stage_files(target, &kept_state, &mut trees, &mut objects));
+            trees.apply_changes(head_id, changes)?;
+            let history = write_history(files, &mut record, target, &old, &mut trees)?;
+            let staged =
+                (has_moved || needs_blobs).then(|| stage_files(target, &kept_state, &mut trees));
             Ok((history, staged.transpose()?))
         };
         let read_base = old_index.map(|old| move || IndexBase::read(files, target, old, changes));
         let ((history, staged), base) = run_beside(write_objects, read_base)?;
 
-        let finish_pack = objects.detach_new_pack();
+        let finish_pack = trees.objects.detach_pack();
         let write_refs = || {
             record.packs = finish_pack()?;
             let refs = prepare_refs(files, &mut record, target, (old, history), has_moved)?;
@@ -97,7 +94,7 @@ impl GitDirectory {
         let write_index = base.zip(staged).map(|(base, staged)| {
             let (state, mut files) = ((staged, &kept_state), files.clone());
             files.temporary_prefix = "next";
-            move || base.write_index(&files, target, state, (trees, objects))
+            move || base.write_index(&files, target, state, trees)
         });
         let ((), index) = run_beside(write_refs, write_index)?;
         // Reading that index would find nothing.
