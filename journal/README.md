@@ -60,6 +60,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [git-directory-migration](design/git-directory-migration.md) | A `.git` of an earlier release is migrated once, with grafts under its private commits |
 | [git-directory](design/git-directory.md) | A `.git` in every working tree |
 | [git-index](design/git-index.md) | git's index is spliced, and every command updates `.git` |
+| [git-faults](design/git-faults.md) | A lost pack is written again, and git's lock is never deleted |
 | [git-guards](design/git-guards.md) | A guard that git would apply is applied, or the commit fails |
 | [git-lfs](design/git-lfs.md) | Git LFS |
 | [git-server](design/git-server.md) | Serving stock git |

@@ -18,3 +18,8 @@ The fork point usually arrives with the commit, as its baseline. So one round tr
 and a task of several commits takes one round trip for each.
 
 In one trace of a handoff on loopback, the update waited for no hub. The gain was not timed.
+
+## What one fetch could still gain
+
+The update now writes the checked-out commit's trees before it needs any history. On 231 machines, with round trips of 2 to 4 ms and before that change, the stage `git` took a mean of 100.6 ms for a handoff's 1,457 files,
+and 89.4 ms for the 1,342 files of a task's start, which has no task to fetch. At about 0.04 ms a file, that leaves some 7 ms for the task's history, its CPU included. So the message was not built.

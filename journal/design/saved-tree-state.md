@@ -31,6 +31,8 @@ The five sets became one list with a status, so a commit has one status and chan
 The descriptions of a pick and of a conflicted `land` were to move into the journal's pending merge. Both outlive it: a repeat of `commit --push` recognizes its commit by the pick's
 message, and the landing's message is used after the resolution is committed. So they are fields of the record, each with the parents that it applies to.
 
+The positions at which git has detached `HEAD` had a file of their own for a while, and are a field now.
+
 ## Migration
 
 The separate files count while neither slot is valid. The first write reads them, is synced, and then deletes them. A kill before the sync leaves them in force, and one after it leaves files that are ignored.

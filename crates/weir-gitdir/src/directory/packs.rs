@@ -17,7 +17,7 @@ use crate::{Result, SharedPacks};
 
 impl GitDirectory {
     /// Writes the objects of every recorded commit again, if a pack is missing. They keep their ids, so private commits
-    /// keep their parents (journal/design/shared-git-packs.md).
+    /// keep their parents (journal/design/git-faults.md).
     pub fn restore_lost_objects(
         &mut self,
         history: &History,
