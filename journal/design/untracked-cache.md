@@ -35,6 +35,7 @@ So a plain tree has no cache. git's development branch can compare nanoseconds, 
 
 `.git/weir/fsmonitor.config` sets `core.untrackedCache=false`, and then includes a file of the tree's server. That is uncached, and says `on` if the reader's current directory is the root, and its mount table has no foreign directory below it.
 git reads its configuration before the index, and discards the cache if it is off. So a copy, another work tree, an older server and a reader that `/proc` does not show all get none. A masked file changes no listing, and is allowed.
+git opens the file four times in a command, which took 1.4 ms each with 109 mounts on a busy machine. So the server keeps its verdict until `poll` reports a change of that table, for a second at most.
 
 | Choice | Reason |
 |---|---|
@@ -47,3 +48,8 @@ git reads its configuration before the index, and discards the cache if it is of
 
 git discards a cache whose header names another path of the work tree, or other global excludes. That status took 850 ms, and a new sandbox's first one is part of a handoff. The daemon cannot know where a sandbox will mount its tree.
 So it writes the path that the tree's hook last reported, or else that of the previous index, or else the path at which the last new tree's git ran, if that was not the host's. A wrong guess costs that time once.
+
+## A wrong guess
+
+If an attribute such as `text=auto` could convert a `.gitignore`, git's cache has another id for it than the blob's, so I expected such repositories to list every directory after each checkout.
+I built a table that learned those ids from git's index. Its test passed without it: weir's `info/attributes` turns every conversion off. The table was deleted.

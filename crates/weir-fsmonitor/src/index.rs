@@ -6,6 +6,8 @@ const STAT_BYTES: usize = 36;
 const ENTRY_HEADER_BYTES: usize = STAT_BYTES + 4 + HASH_BYTES + 2;
 const EXTENDED_FLAG: u16 = 0x4000;
 const PATH_LENGTH_MASK: u16 = 0xfff;
+/// Twice `PATH_MAX`.
+const MAX_LOCATION_BYTES: usize = 8192;
 
 /// What git trusts until the hook reports it.
 #[derive(Default)]
@@ -69,7 +71,7 @@ pub struct UntrackedHeader<'a> {
 impl<'a> UntrackedHeader<'a> {
     /// Removes the header from the front of `input`.
     pub fn read(input: &mut &'a [u8]) -> Option<Self> {
-        let location_length = read_varint(input)?;
+        let location_length = read_varint(input).filter(|&length| length <= MAX_LOCATION_BYTES)?;
         let location = input.split_off(..location_length)?;
         input.split_off(..2 * STAT_BYTES)?;
         let header = Self {

@@ -3,11 +3,13 @@
 //! Without the fsmonitor hook, that cache is exact only for this server's directories, whose sizes change with their
 //! entries. So it is on only for a process whose work tree has no other directory. The two nodes are not in the node table.
 
-use std::fs;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, ReplyData, ReplyOpen};
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use weir_gitdir::settings::{SERVED_DIRECTORY_NAME, SERVED_FILE_NAME};
 use weir_os::mount_table::MountTable;
@@ -16,6 +18,7 @@ use super::Shared;
 use super::nodes::{Attributes, NodeId, ROOT};
 use super::requester::Requester;
 use super::volume::NodeStat;
+use crate::disk::has_mount_table_changed;
 
 const DIRECTORY_NODE: NodeId = NodeId::MAX - 2;
 pub(super) const FILE_NODE: NodeId = NodeId::MAX - 1;
@@ -24,6 +27,25 @@ const CONTENTS: [&[u8]; 2] = [
     b"[core]\n\tuntrackedCache = no\n",
     b"[core]\n\tuntrackedCache = on\n",
 ];
+
+/// The tree as one mount of it shows it.
+struct View {
+    mount_id: u64,
+    /// That of the mount's namespace.
+    table_file: File,
+    is_exact: bool,
+}
+
+/// That of the last reader. One git command opens the file four times, and a table may have thousands of mounts.
+#[derive(Default)]
+pub(super) struct LastView(Mutex<Option<View>>);
+
+impl LastView {
+    /// The open table keeps the namespace of a sandbox that has ended.
+    pub(super) fn clear(&self) {
+        *self.0.lock() = None;
+    }
+}
 
 pub(super) fn find_served_node(parent: NodeId, name: &[u8]) -> Option<NodeStat> {
     match parent {
@@ -84,9 +106,24 @@ fn sees_only_served_directories(shared: &Shared, requester: Requester) -> Option
     if directory.stx_ino != ROOT || shared.device.get() != Some(&device) {
         return Some(false);
     }
-    let table = MountTable::parse(&fs::read(format!("/proc/{}/mountinfo", requester.0)).ok()?)?;
-    let masked_paths =
-        table.list_masked_paths(table.find_mount_point(directory.stx_mnt_id)?, false);
+    let mount_id = directory.stx_mnt_id;
+    let mut last_view = shared.last_git_view.0.lock();
+    // Each poll of a table reports a change only once.
+    let is_current =
+        |view: &View| view.mount_id == mount_id && !has_mount_table_changed(&view.table_file);
+    let view = match last_view.take().filter(is_current) {
+        Some(view) => view,
+        None => examine_view(shared, requester, mount_id)?,
+    };
+    Some(last_view.insert(view).is_exact)
+}
+
+fn examine_view(shared: &Shared, requester: Requester, mount_id: u64) -> Option<View> {
+    let mut table_file = File::open(format!("/proc/{}/mountinfo", requester.0)).ok()?;
+    let mut text = Vec::new();
+    table_file.read_to_end(&mut text).ok()?;
+    let table = MountTable::parse(&text)?;
+    let masked_paths = table.list_masked_paths(table.find_mount_point(mount_id)?, false);
     let nodes = &shared.volume.state.lock().table;
     let is_harmless = |path: &Path| {
         let (id, is_found) = nodes.resolve_path(path.as_os_str().as_bytes());
@@ -94,5 +131,9 @@ fn sees_only_served_directories(shared: &Shared, requester: Requester) -> Option
         (is_found && nodes.get(id).is_ok_and(|node| !node.content.is_directory()))
             || (path.iter().next()).is_some_and(|name| name == ".weir" || name == ".git")
     };
-    Some(masked_paths.iter().all(|path| is_harmless(path)))
+    Some(View {
+        mount_id,
+        table_file,
+        is_exact: masked_paths.iter().all(|path| is_harmless(path)),
+    })
 }

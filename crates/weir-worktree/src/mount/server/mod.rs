@@ -95,6 +95,7 @@ struct Shared {
     notifier: OnceLock<Notifier>,
     /// The major and minor number of the mount's file system.
     device: OnceLock<(u32, u32)>,
+    last_git_view: git_settings::LastView,
     /// Is held while a request reads or changes the marker.
     update_lock: parking_lot::Mutex<()>,
     /// Whether the kernel has agreed to passthrough.
@@ -167,6 +168,7 @@ impl MountServer {
             throttle: SearchThrottle::default(),
             notifier: OnceLock::new(),
             device: OnceLock::new(),
+            last_git_view: Default::default(),
             update_lock: Default::default(),
             has_passthrough: AtomicBool::new(false),
             is_discarded: AtomicBool::new(false),
@@ -230,6 +232,7 @@ impl MountServer {
         while stop_receiver.recv_timeout(MAINTENANCE_INTERVAL).is_err()
             && !volume.state.lock().log.is_deleted()
         {
+            shared.last_git_view.clear();
             volume.store.release_resources();
             volume.state.lock().searches.remove_ended();
             handle_tick();

@@ -126,6 +126,7 @@ fn cache_is_on_only_in_a_mounted_tree_without_a_foreign_directory() {
             ("mount --bind a a", true),
             (VOLUME_SCRIPT, false),
             ("mount -t tmpfs none a/b", false),
+            (r#""$0" status > /dev/null; mount -t tmpfs none a"#, false),
             (r#"export GIT_DIR="$PWD/.git"; cd ../volume"#, false),
             ("cp -rL .git ../workspace/; cd ../workspace", false),
         ] {
