@@ -42,6 +42,8 @@ It names entries one by one, since git before 2.31 does not know `DIR/`.
   An independent tester (a model) showed a new file that was then omitted for good. So only a mounted tree has [that cache](untracked-cache.md).
 - **"The hook works wherever git does."** git 2.56 takes FUSE for a network file system, and refuses any monitor with a warning. `fsmonitor.allowRemote` ends that.
 - **"A mount in the caller's view must fail the hook."** Sandboxes mask files all the time. The mount points count as unobserved instead, and a hash of them is in the token, so that git outside does not trust what git inside has cached.
+- **"A library that rewrites the index drops what it does not know."** libgit2 does, but dulwich 1.2 copies FSMN and UNTR beside the changed entries, and `git status` then omitted a file that it had removed from the index.
+  It drops TREE, which git keeps, so the hook names everything for an index without that, and weir always writes one. Counting the index's replacements would cover any library, and needs a watch for each tree.
 
 ## The program
 

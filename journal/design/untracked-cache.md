@@ -33,7 +33,7 @@ So a plain tree has no cache. git's development branch can compare nanoseconds, 
 
 ## The switch
 
-`.git/weir/fsmonitor.config` sets `core.untrackedCache=false`, and then includes a file of the tree's server. That is uncached, and says `on` if the reader's current directory is the root, and its mount table has no foreign directory below it.
+`.git/weir/fsmonitor.config` sets `core.untrackedCache=false`, and then includes a file of the tree's server. That is uncached, and says `on` if the reader's current directory is the root, its mount table has no foreign directory below it, and the index is [not from dulwich](fsmonitor.md#wrong-guesses).
 git reads its configuration before the index, and discards the cache if it is off. So a copy, another work tree, an older server and a reader that `/proc` does not show all get none. A masked file changes no listing, and is allowed.
 git opens the file four times in a command, which took 1.4 ms each with 109 mounts on a busy machine. So the server keeps its verdict until `poll` reports a change of that table, for a second at most.
 

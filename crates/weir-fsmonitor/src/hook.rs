@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, fs, io, sync, thread};
 
-use crate::index::CachedPaths;
+use crate::index::{CachedPaths, has_leading_tree_extension};
 use crate::mounts::read_mounts;
 use crate::protocol::{REPLY_TIMEOUT, Reply, Request, SOCKET_NAME, encode_identity};
 
@@ -35,17 +35,26 @@ pub fn run_hook() -> ExitCode {
 fn build_output(token: &[u8]) -> Option<Vec<u8>> {
     // After a failure or the reply `/`, git would compare the times of directories in whole seconds, or save its
     // untracked cache unchecked. So everything is named instead.
-    let reply = query_with_timeout(token.to_vec()).unwrap_or_else(|| Reply {
+    let mut reply = query_with_timeout(token.to_vec()).unwrap_or_else(|| Reply {
         token: format!("unmonitored:{:x}", RandomState::new().hash_one(())).into_bytes(),
         changed_paths: vec![Vec::new()],
         unobserved_paths: Vec::new(),
     });
     let mut output = [&reply.token, &b"\0"[..]].concat();
-    if reply.changed_paths.is_empty() && reply.unobserved_paths.is_empty() {
+    let mut index_file = fs::File::open(locate_index()).ok()?;
+    if reply.changed_paths.is_empty()
+        && reply.unobserved_paths.is_empty()
+        && has_leading_tree_extension(&index_file) == Some(true)
+    {
         return Some(output);
     }
-    let index = fs::read(locate_index()).ok()?;
+    let mut index = Vec::new();
+    index_file.read_to_end(&mut index).ok()?;
     let cached_paths = CachedPaths::parse(&index)?;
+    // dulwich changes entries, and copies the caches and the token unchanged. Unlike git and weir, it drops TREE.
+    if !cached_paths.has_tree_extension {
+        reply.changed_paths = vec![Vec::new()];
+    }
     // git makes up a token for an index without one. Any other difference means that the file has been replaced.
     let is_whole_tree = reply.changed_paths.iter().any(Vec::is_empty);
     if cached_paths

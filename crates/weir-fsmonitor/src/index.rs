@@ -1,5 +1,8 @@
 //! Reads the paths of which git's index has cached anything, as gitformat-index(5) describes them.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 const HASH_BYTES: usize = 20;
 const STAT_BYTES: usize = 36;
 /// The stat data, the mode, the id and the flags.
@@ -18,6 +21,7 @@ pub(crate) struct CachedPaths<'a> {
     pub directory_prefixes: Vec<Vec<u8>>,
     /// The token of the FSMN extension.
     pub token: Option<&'a [u8]>,
+    pub has_tree_extension: bool,
 }
 
 impl<'a> CachedPaths<'a> {
@@ -37,6 +41,7 @@ impl<'a> CachedPaths<'a> {
             let mut body = input.split_off(..length)?;
             match signature {
                 b"link" => return None,
+                b"TREE" => paths.has_tree_extension = true,
                 b"UNTR" => paths.directory_prefixes = read_directories(body)?,
                 b"FSMN" if read_u32(&mut body)? == 2 => paths.token = Some(read_text(&mut body)?),
                 _ => {}
@@ -44,6 +49,27 @@ impl<'a> CachedPaths<'a> {
         }
         Some(paths)
     }
+}
+
+/// Whether the EOIE extension of `index` leads to a TREE extension. That takes no read of the entries.
+pub fn has_leading_tree_extension(index: &File) -> Option<bool> {
+    let read_word = |offset: u64| {
+        let mut word = [0; 4];
+        index.read_exact_at(&mut word, offset).ok().map(|()| word)
+    };
+    let read_number = |offset| Some(u64::from(u32::from_be_bytes(read_word(offset)?)));
+    // It has a signature, a length, the offset of the first extension and a hash. The checksum follows.
+    let start = (index.metadata().ok()?.len()).checked_sub(12 + 2 * HASH_BYTES as u64)?;
+    if read_word(start)? != *b"EOIE" {
+        return Some(false);
+    }
+    let mut offset = read_number(start + 8)?;
+    if read_word(offset)? == *b"IEOT" {
+        offset += 8 + read_number(offset + 4)?;
+    }
+    // A stale offset can lead to these letters in a path, so the root's empty name and its count must follow.
+    let has_root = matches!(read_word(offset + 8)?, [0, b'-' | b'0'..=b'9', ..]);
+    Some(read_word(offset)? == *b"TREE" && has_root)
 }
 
 fn read_entry_path<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -12,7 +12,7 @@ mod mounts;
 pub mod protocol;
 
 pub use self::hook::run_hook;
-pub use self::index::UntrackedHeader;
+pub use self::index::{UntrackedHeader, has_leading_tree_extension};
 pub use self::mounts::read_mounts;
 
 /// The executable that calls [`run_hook`].

@@ -410,6 +410,9 @@ impl Index {
                 table.extend(block.map(u32::to_be_bytes).as_flattened());
             }
             extensions.insert(0, (*b"IEOT", table));
+        }
+        // The fsmonitor hook finds the extensions through EOIE too.
+        if (extensions.iter()).any(|(signature, _)| matches!(signature, b"IEOT" | b"FSMN")) {
             let header_hash =
                 Sha1::digest(Vec::from_iter(extensions.iter().flat_map(encode_header)));
             extensions.push((

@@ -10,8 +10,12 @@ pub use self::untracked_cache::DirectorySnapshot;
 use self::untracked_cache::encode_untracked_cache;
 use crate::files::Files;
 use crate::index::{Extension, Index};
+use crate::index_diff::TREE_EXTENSION;
 use crate::settings::configure_monitor;
 use crate::{Scan, Target};
+
+/// A TREE extension without any id. The hook trusts no index that lacks the extension.
+const INVALID_TREE: &[u8] = b"\0-1 0\n";
 
 /// The state of the working tree from which the hook reports changes.
 pub struct MonitorSnapshot {
@@ -33,6 +37,9 @@ pub(crate) fn add_monitor_extensions(
     let Some(snapshot) = scan.snapshot.as_ref().filter(|_| usage.has_hook) else {
         return Ok(scan.time);
     };
+    if !(extensions.iter()).any(|(signature, _)| *signature == TREE_EXTENSION) {
+        extensions.push((TREE_EXTENSION, INVALID_TREE.to_vec()));
+    }
     if let Some(directories) = &snapshot.directories
         && usage.has_untracked_cache
     {

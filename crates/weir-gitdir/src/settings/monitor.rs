@@ -80,9 +80,10 @@ pub(crate) fn configure_monitor(
     let mut settings = String::new();
     if usage.has_hook {
         install_hook(files)?;
-        // git takes FUSE for a network file system.
+        // git takes FUSE for a network file system. The end of the entries spares the hook a read of them.
         settings = format!(
             "[fsmonitor]\n\tallowRemote = true\n\
+             [index]\n\trecordEndOfIndexEntries = true\n\
              [core]\n\tfsmonitor = {HOOK_COMMAND}\n\tfsmonitorHookVersion = 2\n"
         );
     }

@@ -10,7 +10,8 @@ use std::path::Path;
 
 use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, ReplyData, ReplyOpen};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, openat, statat, statx};
+use weir_fsmonitor::has_leading_tree_extension;
 use weir_gitdir::settings::{SERVED_DIRECTORY_NAME, SERVED_FILE_NAME};
 use weir_os::mount_table::MountTable;
 
@@ -85,7 +86,8 @@ pub(super) fn open_served_file(
     if mode != OpenAccMode::O_RDONLY {
         return reply.error(Errno::EACCES);
     }
-    let is_exact = sees_only_served_directories(shared, requester) == Some(true);
+    let is_exact = sees_only_served_directories(shared, requester) == Some(true)
+        && is_index_trusted(shared) == Some(true);
     let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
     reply.opened(FileHandle(is_exact.into()), flags);
 }
@@ -94,6 +96,18 @@ pub(super) fn read_served_file(handle: FileHandle, offset: u64, length: u32, rep
     let content = CONTENTS[usize::from(handle.0 == 1)];
     let rest = content.get(offset as usize..).unwrap_or_default();
     reply.data(&rest[..rest.len().min(length as usize)]);
+}
+
+/// dulwich changes entries, and copies the cache unchanged. Unlike git and weir, it drops the TREE extension.
+fn is_index_trusted(shared: &Shared) -> Option<bool> {
+    // Neither path leads through the mount. Only a sandboxed tree has `.weir/public`.
+    let path = match statat(&shared.directory, "../public", AtFlags::SYMLINK_NOFOLLOW) {
+        Ok(_) => shared.find_root().ok()?.with_file_name("git/index"),
+        Err(_) => "../git/index".into(),
+    };
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let index = openat(&shared.directory, path, flags, Mode::empty()).ok()?;
+    has_leading_tree_extension(&index.into())
 }
 
 /// git reads its configuration in the root of its work tree. Returns `None` if `/proc` does not show `requester`.

@@ -243,3 +243,46 @@ fn new_file_under_a_mount_in_a_mounted_tree_is_listed_without_the_hook() {
         assert!(status.contains(&format!("c/new-{attempt}\n")), "{status}");
     }
 }
+
+/// dulwich 1.2 rewrites an index in this way.
+#[test]
+fn entry_that_a_library_has_renamed_beside_the_old_caches_is_listed() {
+    let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).position(|at| at == part);
+    run_variants(|variant| {
+        for command_line in ["status -s", "-c core.fsmonitor=false status -s"] {
+            let fixture = Fixture::create(variant);
+            let index_path = fixture.agent.directory.join(".git/index");
+            // git must not take its listings as racy.
+            sleep_until_next_second();
+            for (old_name, new_name) in [(b"a/b/y", b"a/b/z"), (b"a/b/z", b"a/b/y")] {
+                fixture.run_git(command_line);
+                let mut index = fs::read(&index_path).unwrap();
+                let start = find(&index, old_name).unwrap();
+                index[start..][..new_name.len()].copy_from_slice(new_name);
+                if let Some(start) = find(&index, b"TREE") {
+                    let length = u32::from_be_bytes(*index[start + 4..].first_chunk().unwrap());
+                    index.drain(start..start + 8 + length as usize);
+                }
+                fs::write(&index_path, index).unwrap();
+                let expected = fixture.run_uncached_git("status -s");
+                assert_eq!(fixture.run_git(command_line), expected, "{command_line}");
+            }
+        }
+    });
+}
+
+#[test]
+fn git_trusts_the_hook_beside_a_staged_file_and_after_its_own_writes() {
+    run_variants(|variant| {
+        let fixture = Fixture::create(variant);
+        fixture.agent.write_file("c/new.o", "1\n");
+        fixture.run_git("add --force c/new.o");
+        let id = fixture.publish_file("top", "2\n");
+        fixture.agent.run_json(&["checkout", &id]);
+        assert_eq!(fixture.get_status(), "A  c/new.o\n");
+        for command_line in ["status", "stash", "stash pop", "reset", "reset --hard"] {
+            fixture.run_git(command_line);
+            fixture.wait_until_monitored();
+        }
+    });
+}
