@@ -8,7 +8,9 @@ mod blocked;
 mod coverage;
 mod damage;
 mod epoch;
+mod loading;
 mod ownership;
+mod sending;
 mod unresolvable;
 mod waiters;
 
@@ -30,23 +32,15 @@ use self::waiters::OutboxWaiters;
 use super::bulk_writes::BulkWrites;
 use super::failover::HubLinks;
 use super::metadata::AcknowledgedWrites;
-use super::own_commits::{
-    load_unresolvable_commits, save_unresolvable_commits, select_latest_commits,
-};
+use super::own_commits::select_latest_commits;
 use super::pushes_in_flight::PushesInFlight;
 use crate::inbound::check_push_size;
 use crate::job::Output;
-use crate::replica::{Replica, compute_backoff};
+use crate::replica::Replica;
 use crate::{ConnectionId, ErrorCode, Identity, Message, Response, SyncError, Time};
 
-/// The first and the longest delay before a rejected write is sent again.
-const RESEND_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
 /// The note that holds the last acknowledgement of the acknowledged prefix, as a frame.
 const METADATA_KEY: &str = "outbox";
-/// The note that holds the last write of the tokens that had the identity's number before.
-const START_METADATA_KEY: &str = "outbox-start";
-/// How many of the oldest unsent writes are read ahead, concurrently, so that the link does not wait for the disk.
-const READ_AHEAD_COUNT: usize = 8;
 /// How often a damaged write is read for a waiter before that fails. Meanwhile a hub may supply a good copy.
 const DAMAGED_READ_COUNT: u32 = 4;
 
@@ -120,110 +114,7 @@ fn reply_acknowledged(replica: &mut Replica, request_ids: Vec<u64>, hubs: &[Stri
     }
 }
 
-fn load_start_sequence(replica: &mut Replica, identity: Identity, last_sequence: u64) -> u64 {
-    let key = identity.get_metadata_key(START_METADATA_KEY);
-    let value = replica.store.get_metadata(&key).unwrap_or_default();
-    let sequence = (value.first_chunk()).map_or(0, |&bytes| u64::from_le_bytes(bytes));
-    // If the log lost writes, their sequence numbers are used again.
-    if sequence > last_sequence {
-        save_start_sequence(replica, identity, last_sequence);
-    }
-    sequence.min(last_sequence)
-}
-
-fn save_start_sequence(replica: &mut Replica, identity: Identity, sequence: u64) -> bool {
-    let key = identity.get_metadata_key(START_METADATA_KEY);
-    replica.set_metadata(&key, sequence.to_le_bytes().to_vec())
-}
-
 impl Outbox {
-    pub(super) fn load(replica: &mut Replica, identity: Identity) -> Self {
-        let last_sequence = replica.storage.get_last_sequence(identity.get_origin());
-        let start_sequence = load_start_sequence(replica, identity, last_sequence);
-        Self::load_from(replica, identity, start_sequence)
-    }
-
-    /// Returns the outbox of a new token, which never sends the writes that `identity` has so far. Returns `None` if
-    /// the store cannot be written.
-    pub(super) fn create(replica: &mut Replica, identity: Identity) -> Option<Self> {
-        let last_sequence = replica.storage.get_last_sequence(identity.get_origin());
-        if !load_unresolvable_commits(&replica.store, identity).is_empty() {
-            save_unresolvable_commits(replica, identity, &BTreeSet::new());
-        }
-        save_start_sequence(replica, identity, last_sequence).then(|| Self {
-            unresolvable: UnresolvableWrites::new(identity),
-            ..Self::load_from(replica, identity, last_sequence)
-        })
-    }
-
-    fn load_from(replica: &mut Replica, identity: Identity, start_sequence: u64) -> Self {
-        let mut outbox = Self {
-            identity,
-            start_sequence,
-            unresolvable: UnresolvableWrites::load(&replica.store, identity),
-            epoch: OutboxEpoch::load(&replica.store, identity),
-            ..Self::default()
-        };
-        let last_sequence = replica.storage.get_last_sequence(identity.get_origin());
-        let metadata_key = identity.get_metadata_key(METADATA_KEY);
-        if let Some(Ok(AcknowledgedWrites { sequence, hubs })) = replica
-            .store
-            .get_metadata(&metadata_key)
-            .map(|value| AcknowledgedWrites::decode(&value))
-        {
-            outbox.recorded_sequence = sequence.min(last_sequence);
-            outbox.last_hubs = hubs
-                .iter()
-                .filter(|name| !name.is_empty())
-                .cloned()
-                .collect();
-            // If the log lost writes, their sequence numbers are used again and must not count as acknowledged.
-            if sequence > last_sequence {
-                replica.set_metadata(
-                    &metadata_key,
-                    AcknowledgedWrites {
-                        sequence: last_sequence,
-                        hubs,
-                    }
-                    .encode(),
-                );
-            }
-        }
-        outbox.recorded_sequence = outbox.recorded_sequence.max(start_sequence);
-        outbox.insert_stored_writes(
-            replica,
-            Vec::from_iter(outbox.recorded_sequence + 1..=last_sequence),
-        );
-        outbox.coverage = OutboxCoverage::load(replica, identity, outbox.recorded_sequence);
-        outbox.restart_audit(replica);
-        outbox
-    }
-
-    /// Makes writes that are only in the log due to be sent.
-    fn insert_stored_writes(&mut self, replica: &Replica, sequences: Vec<u64>) {
-        let mut total_bytes = 0;
-        let is_bulk = sequences.iter().any(|&sequence| {
-            let batch = replica
-                .store
-                .read_batch(self.identity.get_origin(), sequence)
-                .ok()
-                .flatten();
-            total_bytes += batch.map_or(0, |batch| batch.body.len());
-            total_bytes > replica.tuning.bulk_threshold_bytes
-        });
-        let lane = if is_bulk { Lane::Bulk } else { Lane::Small };
-        for sequence in sequences {
-            if is_bulk {
-                self.bulk_writes.add_recovered(sequence);
-            }
-            self.insert(sequence, lane, None, None);
-            if self.is_tracking {
-                self.untracked_sequences.insert(sequence);
-            }
-        }
-        self.track_stored_writes(replica);
-    }
-
     fn restart_audit(&mut self, replica: &Replica) {
         match &mut self.audit {
             Some(audit) => audit.restart(),
@@ -320,40 +211,6 @@ impl Outbox {
             lane.unsent.extend(lane.in_flight.take_pushes());
         }
         self.requeue_retries(Time::MAX);
-    }
-
-    fn requeue_retries(&mut self, now: Time) {
-        for (_, sequence) in self.retries.extract_if(..=(now, u64::MAX), |_| true) {
-            if let Some(write) = self.writes.get(&sequence) {
-                self.lanes[write.lane as usize].unsent.insert(sequence);
-            }
-        }
-    }
-
-    /// Whether a lane has had no answer for `timeout`, plus the time that its oldest push may take to arrive.
-    pub(super) fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
-        let bulk_timeout = timeout * 8;
-        if (self.audit.as_ref()).is_some_and(|audit| audit.is_overdue(now, timeout, bulk_timeout)) {
-            return true;
-        }
-        let [small, bulk] = &self.lanes;
-        small.in_flight.is_overdue(now, timeout) || bulk.in_flight.is_overdue(now, bulk_timeout)
-    }
-
-    /// Returns when the small pushes in flight exceed `timeout`, if a request waits for them and no bulk data would
-    /// have to be sent again to another hub.
-    pub(super) fn get_hedge_deadline(&self, timeout: Duration) -> Option<Time> {
-        let [small, bulk] = &self.lanes;
-        if self.waiters.is_empty() || !bulk.unsent.is_empty() || !bulk.in_flight.is_empty() {
-            return None;
-        }
-        small.in_flight.get_deadline(timeout)
-    }
-
-    /// Notes the answer to a push, and returns when it was sent.
-    fn finish_push(&mut self, sequence: u64, now: Time) -> Option<Time> {
-        let lane = &mut self.lanes[self.writes.get(&sequence)?.lane as usize];
-        lane.in_flight.finish_push(now, sequence)
     }
 
     /// Appends `records`, and answers `request_id` once they are durable. Returns the ids of their manifests.
@@ -468,18 +325,6 @@ impl Outbox {
         }
     }
 
-    /// Sends what is due, if the current one of `hubs` is serving.
-    pub(super) fn send_to_hub(&mut self, replica: &mut Replica, hubs: &HubLinks) {
-        if hubs.is_serving() {
-            self.send(replica, hubs.get_connections());
-            if let Some(deadline) = hubs.get_hedge_deadline(self)
-                && deadline > replica.now
-            {
-                replica.wake_at(deadline);
-            }
-        }
-    }
-
     /// Handles `message` of the hub on `connection`, or returns it if it is not only for the outbox.
     pub(super) fn handle_message(
         &mut self,
@@ -533,141 +378,6 @@ impl Outbox {
             Output::AuditPageRead(_, page) => self.finish_audit_read(replica, page),
             Output::BlockedWritesFound(_, blocked) => self.finish_blocked_search(replica, blocked),
             output => unreachable!("an outbox starts no job that returns {output:?}"),
-        }
-    }
-
-    /// `connections` has one for each lane.
-    fn send(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
-        if self.audit.is_none()
-            && let Some(connection) = connections[Lane::Small as usize]
-        {
-            self.coverage
-                .request_renewal(replica, connection, self.recorded_sequence);
-        }
-        self.is_audit_due &= self.audit.is_some();
-        if !self.has_work() {
-            return;
-        }
-        if let Some(audit) = &mut self.audit
-            && let Some(connection) = connections[Lane::Small as usize]
-        {
-            self.coverage.request_confirmation(replica, connection);
-            audit.advance(replica, connection);
-        }
-        if let Some(connection) = connections[Lane::Small as usize] {
-            self.damage_queries.send_request(replica, connection);
-        }
-        self.requeue_retries(replica.now);
-        for (lane, connection) in [Lane::Small, Lane::Bulk].into_iter().zip(connections) {
-            if let Some(id) = connection
-                && replica.is_established(id)
-            {
-                assert_eq!(replica.connections[&id].identity, self.identity);
-                self.send_lane(replica, lane, id);
-            }
-        }
-    }
-
-    fn send_lane(&mut self, replica: &mut Replica, lane: Lane, id: ConnectionId) {
-        let queue = &mut self.lanes[lane as usize];
-        let window_bytes = replica.tuning.window_bytes[lane as usize];
-        while queue.in_flight.has_capacity(window_bytes)
-            // An expedited write cannot overtake those that the bulk sender has queued.
-            && replica.bulk_sender.count_queued_bytes(id) <= replica.tuning.bulk_threshold_bytes
-            && let Some(sequence) = match lane {
-                Lane::Small => queue.unsent.first().copied(),
-                Lane::Bulk => self.bulk_writes.choose_write(&queue.unsent),
-            }
-        {
-            let Some(records) = self
-                .writes
-                .get_mut(&sequence)
-                .and_then(|write| write.body.take())
-            else {
-                return self.read_writes(replica, lane, Some(sequence));
-            };
-            if lane == Lane::Bulk {
-                self.bulk_writes.record_send();
-            }
-            queue.unsent.remove(&sequence);
-            queue
-                .in_flight
-                .begin_push(replica.now, sequence, records.len());
-            queue.retained_bytes -= records.len();
-            replica.send(
-                id,
-                &Message::Push {
-                    request_id: sequence,
-                    require_visible: true,
-                    records,
-                },
-            );
-        }
-        self.read_writes(replica, lane, None);
-    }
-
-    /// Starts to read the bodies that are not in memory: those of `next_sequence` and of the oldest unsent writes.
-    fn read_writes(&mut self, replica: &mut Replica, lane: Lane, next_sequence: Option<u64>) {
-        let queue = &mut self.lanes[lane as usize];
-        for sequence in next_sequence
-            .into_iter()
-            .chain(queue.unsent.iter().copied().take(READ_AHEAD_COUNT))
-        {
-            let lacks_body = self
-                .writes
-                .get(&sequence)
-                .is_some_and(|write| write.body.is_none());
-            if lacks_body && queue.reading.insert(sequence) {
-                let identity = self.identity;
-                replica.spawn_job(move |store| {
-                    let result = store
-                        .read_batch(identity.get_origin(), sequence)
-                        .map(|batch| batch.map(|batch| batch.body));
-                    Output::OutboxRead {
-                        identity,
-                        lane,
-                        sequence,
-                        result,
-                    }
-                });
-            }
-        }
-    }
-
-    fn finish_read(
-        &mut self,
-        replica: &mut Replica,
-        lane: Lane,
-        sequence: u64,
-        result: Result<Option<Bytes>, StoreError>,
-    ) {
-        self.lanes[lane as usize].reading.remove(&sequence);
-        let Some(write) = self.writes.get_mut(&sequence) else {
-            return;
-        };
-        match result.and_then(|body| {
-            body.ok_or(StoreError::UnreadableBatch {
-                origin: self.identity.get_origin(),
-                sequence,
-            })
-        }) {
-            Ok(body) => {
-                self.lanes[lane as usize].retained_bytes += body.len();
-                write.body = Some(body);
-                write.damage = None;
-            }
-            Err(error) => {
-                write.damage = match error {
-                    StoreError::Damaged(reference) => {
-                        self.damage_queries.queue_reference(reference);
-                        Some(Damage::Artifact(reference))
-                    }
-                    StoreError::UnreadableBatch { .. } => Some(Damage::LostFrame),
-                    _ => None,
-                };
-                self.lanes[lane as usize].unsent.remove(&sequence);
-                self.schedule_retry(replica, sequence, error.into());
-            }
         }
     }
 
@@ -809,30 +519,6 @@ impl Outbox {
                 .get_last_sequence(self.identity.get_origin()),
         );
         Ok(())
-    }
-
-    fn handle_rejected(&mut self, replica: &mut Replica, sequence: u64, error: SyncError) {
-        if self.finish_push(sequence, replica.now).is_some() {
-            replica.counters.rejected_push_count += 1;
-            self.schedule_retry(replica, sequence, error);
-        }
-    }
-
-    /// Sends a write again after a delay, whatever the error.
-    fn schedule_retry(&mut self, replica: &mut Replica, sequence: u64, error: SyncError) {
-        let Some(write) = self.writes.get_mut(&sequence) else {
-            return;
-        };
-        let delay = compute_backoff(RESEND_DELAYS.0, write.rejection_count, RESEND_DELAYS.1);
-        write.rejection_count = write.rejection_count.saturating_add(1);
-        write.lacks_dependency =
-            matches!(error.code, ErrorCode::Incomplete | ErrorCode::MissingBase);
-        self.retries.insert((replica.now + delay, sequence));
-        if !error.code.is_retryable() && error.code != ErrorCode::MissingBase {
-            self.fail_waiters(replica, sequence, &error);
-        }
-        self.last_error = Some(error);
-        self.fail_blocked_waiters(replica, &BTreeSet::new());
     }
 
     /// Fails the waiters for which only a damaged write remains, and writes that the hub rejects without it or that
