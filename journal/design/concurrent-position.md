@@ -37,6 +37,9 @@ On a quiet machine, in three alternating runs with an fsync of 8 ms, a push then
 One shared virtual disk overlaps two fsyncs only partly: 430 µs for one, 794 in a row, and 643 together. So the gain is largest where an fsync is mostly a round trip.
 
 **Cost.** A small frame is written twice, a flush wakes one more thread, and the file that is replaced once a second has 132 KiB more. It holds up to two frames of content until then.
-A leaf still syncs its log and then its end marker.
+
+**A leaf still syncs its log and then its end marker,** so its commit has two fsyncs in a row. Its push is sent meanwhile, so the hubs' fsync adds nothing to them.
+Without the second, one damaged sector after a power loss would look like a torn write. Synced at the same time, the marker could be ahead of the log, and a power loss would look like damage.
+Only a copy of the frame resolves that, as on a hub. It was not built: it would write every small frame twice on the agents' machines, whose CPU is the limit of a handoff, and saves 0.15 ms on the disk above.
 
 **Tests.** crates/weir-node/src/hub/position/power_loss_tests.rs starts from each combination of lost sectors and a lost frame. It fails with one slot, and without the restoration. The simulator does not model the slots, and no test cuts a real machine's power.

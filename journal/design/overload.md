@@ -35,8 +35,52 @@ Without a dial, a hub must stay suspect for 0.5 s before a search, and each dial
 - **A signal from the hubs** that all are overloaded would stop the first three dials too. It needs a new message and a measure of overload, and the budget alone reached the range of leaves that cannot move.
 
 A leaf closes its unfinished dials when its own hub answers, and a hub skips the handshake of a client that has left. The longer its queue, the more it skips.
-A limit on a hub's rate of handshakes was not built. A fixed one would slow the failover of a dead hub's leaves, and the hub cannot tell a peer from a leaf before the handshake. So leaves of 0.5.0 can still overload hubs.
 
-**Cost.** A leaf that has used its dials no longer hedges past a stall of under 0.5 s, and one that owes dials takes up to 8 s to leave a paused hub. A client that offers only P-384 cannot connect.
+**Cost.** A leaf that has used its dials no longer hedges past a stall of under 0.2 s. A client that offers only P-384 cannot connect.
 
-**Tests** in weir-sync: `leaves_make_few_connections_if_every_hub_is_short_of_cpu` and `a_leaf_that_has_used_its_dials_still_leaves_a_dead_paused_or_hung_hub`.
+## A failure does not use that budget
+
+With one budget for every search, a leaf that had spent it on false alarms took up to 8 s to leave a paused hub. A test in virtual time, of three shared leaves with six identities each, also found that an identity's
+landing waited 2 s for a paused hub with a full budget: only an unanswered push made that hub's silence count.
+
+| Option | Verdict |
+|---|---|
+| Failures are free | The first version above: throttled hubs look silent and lagging |
+| A second token bucket for failures | Not built. It refills during an overload too |
+| A standby connection | Not built. A shared leaf would need one for each identity |
+| **A backoff for failures, which 10 s without such a suspicion reset** | Chosen. In an overload the suspicions never pause, and a single fault follows a quiet period |
+
+Each identity would have raised that backoff in turn. So once one has left a hub for a failure, all leave it, and the leaf does not return for 30 s. A lossy hub seems healthy between its losses, and used to get its leaves back after 2.5 s.
+
+| The slowest request in the 20 s after the fault, in s | Before, in 8 runs | After, in 24 |
+|---|---|---|
+| Killed | 0.04 | 0.36, for an election that only the added seeds met |
+| Paused, or unreachable | 2.06 | 0.58 |
+| Cut off from its peers | 0.77 | 0.59 |
+| Loses 20% of its packets | 1.95 | **2.03;** over 1 s in 9 runs |
+| Loses 5% | Not run | **1.57;** over 1 s in 3 runs |
+
+**A lossy hub still misses the second.** That model delays a connection by at least 200 ms for each loss, and has no fast retransmit. The slow requests are landings and confirmations, which wait on the links between hubs while the leaf hears its own.
+A hub could set its lagging flag when most peers' heartbeats have gaps. That was not built, since a shortage of CPU makes the same gaps. With real TCP, [a leader with 20% loss](leader-placement.md#result) cost 0.22 s.
+
+At a cap of 60%, on two cores that hubs and leaves shared, 83% of the handoffs completed, and 63% in a run on a busier host, where leaves that cannot move kept 56%.
+
+## A hub paces its handshakes
+
+Leaves of 0.5.0 have no budget. A fixed limit on handshakes would slow the failover of a dead hub's leaves, and a share of the cores means nothing under a quota.
+But a handshake never blocks, so its wall time beyond its CPU time is the time that the hub had no processor. Later handshakes wait three times as long as that, after the first 100 ms.
+
+| Leaves of 0.5.0, at a cap of 40%, alternately | Handoffs completed |
+|---|---|
+| Without pacing | 11, 12 and 9% |
+| With it | 29, 32 and 21% |
+
+**Cost.** A hub cannot tell a peer from a leaf before the handshake, so a peer that reconnects waits in the same queue.
+
+## The soak
+
+A short soak passed with every hub capped at 60% of the busiest one's CPU for 60 of its 200 s: 150,000 pushes on 6,000 files, on tmpfs, with no failure or violation in 14,950 landings and 563 checkouts.
+Each hub was throttled in over 90% of its periods. The slowest acknowledgement rose from 0.1 to 1.0 s and the slowest landing from 0.15 to 2.4 s, and both were back within 30 s.
+The hubs kept up, because larger batches cost less for each push. So this does not show what a hub does when it cannot.
+
+**Tests** in weir-sync: `leaves_make_few_connections_if_every_hub_is_short_of_cpu` and `a_leaf_that_has_used_its_dials_still_leaves_a_dead_paused_or_hung_hub`, and landing/hub_faults.rs, whose `WEIR_TEST_SEED_COUNT` adds seeds.

@@ -16,6 +16,7 @@ use weir_format::limits::{MAX_HANDSHAKE_COUNT, MAX_HANDSHAKE_SECONDS};
 use weir_sync::{ErrorCode, Message, SyncError};
 
 use super::admin_connections::has_admin_token;
+use super::handshake_pacer::HandshakePacer;
 use super::{HttpHandler, HubHandle};
 use crate::certificates::parse_hub_name;
 use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit, get_handshake_limit};
@@ -80,6 +81,7 @@ pub(super) async fn accept_connections(
     let admission = Admission {
         hub: hub.clone(),
         acceptor: TlsAcceptor::from(tls_config),
+        pacer: Arc::new(HandshakePacer::new()),
         client_permits: Arc::new(Semaphore::new(get_client_connection_limit())),
         reserved_permits: Arc::new(Semaphore::new(RESERVED_CONNECTION_COUNT)),
     };
@@ -121,6 +123,7 @@ pub(super) async fn accept_connections(
 struct Admission {
     hub: HubHandle,
     acceptor: TlsAcceptor,
+    pacer: Arc<HandshakePacer>,
     client_permits: Arc<Semaphore>,
     reserved_permits: Arc<Semaphore>,
 }
@@ -135,7 +138,7 @@ struct AdmittedConnection {
 impl Admission {
     async fn admit_connection(self, socket: TcpStream) -> Option<AdmittedConnection> {
         let start_time = Instant::now();
-        let handshake = run_handshake(&self.acceptor, prepare_socket(socket).ok()?);
+        let handshake = run_handshake(&self.acceptor, &self.pacer, prepare_socket(socket).ok()?);
         let result =
             tokio::time::timeout(Duration::from_secs(MAX_HANDSHAKE_SECONDS), handshake).await;
         let metrics = self.hub.driver.metrics();
@@ -178,12 +181,18 @@ impl Admission {
 }
 
 /// Does no work for a client that has left, as a leaf does when its own hub answers first. The busier this hub is, the
-/// longer a connection waits to be accepted, and the more of them that skips.
-async fn run_handshake(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<ServerStream> {
+/// longer a connection waits for its turn, and the more of them that skips.
+async fn run_handshake(
+    acceptor: &TlsAcceptor,
+    pacer: &HandshakePacer,
+    socket: TcpStream,
+) -> io::Result<ServerStream> {
+    socket.readable().await?;
+    pacer.wait_for_turn().await;
     if socket.ready(Interest::READABLE).await?.is_read_closed() {
         return Err(io::ErrorKind::ConnectionAborted.into());
     }
-    acceptor.accept(socket).await
+    pacer.measure_handshake(acceptor.accept(socket)).await
 }
 
 async fn count_blocking_reads(hub: HubHandle, task: impl Future<Output = ()>) {
@@ -283,7 +292,9 @@ mod tests {
                 tokio::task::yield_now().await;
             }
         }
-        tokio::spawn(async move { run_handshake(&acceptor, accepted).await });
+        tokio::spawn(
+            async move { run_handshake(&acceptor, &HandshakePacer::new(), accepted).await },
+        );
         let mut answer = Vec::with_capacity(16 << 10);
         while socket
             .read_buf(&mut answer)

@@ -2,6 +2,7 @@
 
 mod admin_connections;
 mod deferred_landings;
+mod handshake_pacer;
 mod listener;
 pub(crate) mod position;
 mod recent;
