@@ -98,12 +98,11 @@ pub(crate) enum Output {
 
 pub(crate) enum QueueOutput {
     Sequenced(Box<Sequencer>, Batch),
-    /// A landing's job has ended.
+    /// A job of slow work has ended.
     Prepared {
-        landing: Box<Landing>,
+        /// Each with its merge, if that has turned out to be long.
+        landings: Vec<(Box<Landing>, Option<SlowWork>)>,
         was_long: bool,
-        /// The merge, if it has turned out to be long.
-        unfinished_work: Option<SlowWork>,
     },
     Encoded(Result<Vec<Body>, StoreError>),
 }

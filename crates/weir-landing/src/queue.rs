@@ -31,6 +31,11 @@ const MAX_SLOW_JOB_COUNT: usize = 32;
 /// The jobs that those get while small merges wait.
 const RESERVED_LONG_JOB_COUNT: usize = 2;
 
+/// Queued small merges share this many jobs, since each job costs two thread switches and threads contend for locks.
+const SHARED_JOB_COUNT: usize = 4;
+/// The most small merges in one job. Its first landing waits for its last.
+const MAX_JOB_LANDING_COUNT: usize = 16;
+
 /// How far the leader is in landing the heads that the branch had when it became protected.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Adoption {
@@ -72,6 +77,8 @@ pub(crate) struct Queue {
     slow_job_count: usize,
     /// How many of those jobs are long.
     long_job_count: usize,
+    /// The landings in those jobs.
+    running_landing_count: usize,
     /// The steps from the first one whose tip is not visible yet.
     unproposed_steps: VecDeque<Step>,
     /// The earlier steps, each proposal with its position in the log.
@@ -111,6 +118,7 @@ impl Queue {
             long_landings: VecDeque::new(),
             slow_job_count: 0,
             long_job_count: 0,
+            running_landing_count: 0,
             unproposed_steps: VecDeque::new(),
             proposed_steps: VecDeque::new(),
             adoption: Adoption::Inactive,
@@ -278,20 +286,20 @@ impl Queue {
                 self.sequencer = SequencerSlot::Idle(sequencer);
                 self.add_batch(batch, host);
             }
-            QueueOutput::Prepared {
-                landing,
-                was_long,
-                unfinished_work,
-            } => {
+            QueueOutput::Prepared { landings, was_long } => {
                 self.slow_job_count -= 1;
                 self.long_job_count -= usize::from(was_long);
-                if let Some(work) = unfinished_work {
-                    return self.add_slow_landing(landing, work);
+                self.running_landing_count -= landings.len();
+                for (landing, unfinished_work) in landings {
+                    if let Some(work) = unfinished_work {
+                        self.add_slow_landing(landing, work);
+                        continue;
+                    }
+                    // The sooner it runs, the likelier its merged contents are still current.
+                    let is_older = |task: &&Task| matches!(task, Task::Land(other) if other.number < landing.number);
+                    let index = self.tasks.iter().take_while(is_older).count();
+                    self.tasks.insert(index, Task::Land(landing));
                 }
-                // The sooner it runs, the likelier its merged contents are still current.
-                let is_older = |task: &&Task| matches!(task, Task::Land(other) if other.number < landing.number);
-                let index = self.tasks.iter().take_while(is_older).count();
-                self.tasks.insert(index, Task::Land(landing));
             }
             QueueOutput::Encoded(bodies) => {
                 if let Ok(writer) = &mut self.writer
@@ -408,7 +416,8 @@ impl Queue {
     /// A slow merge uses the tip of the time at which it was queued, and is repeated if its files have changed since.
     /// So while many small ones are queued, no new landing starts: each would cost more the longer the backlog is.
     fn count_ready_tasks(&self) -> usize {
-        let is_backlogged = self.slow_landings.len() > MAX_BATCH_TASK_COUNT;
+        let merge_count = self.slow_landings.len() + self.running_landing_count;
+        let is_backlogged = merge_count > MAX_BATCH_TASK_COUNT + MAX_SLOW_JOB_COUNT;
         let is_new =
             |task: &Task| matches!(task, Task::Land(landing) if landing.relation.is_none());
         let tasks = self.tasks.iter().take(MAX_BATCH_TASK_COUNT);
@@ -478,32 +487,36 @@ impl Queue {
                 index += 1;
                 continue;
             }
-            let (landing, work) = self
-                .long_landings
-                .remove(index)
-                .expect("the index is valid");
-            self.start_slow_job(landing, work, host);
+            let landing = self.long_landings.remove(index);
+            self.start_slow_job(Vec::from_iter(landing), true, host);
         }
-        while self.slow_job_count < MAX_SLOW_JOB_COUNT
-            && let Some((landing, work)) = self.slow_landings.pop_front()
-        {
-            self.start_slow_job(landing, work, host);
+        let job_size =
+            (self.slow_landings.len().div_ceil(SHARED_JOB_COUNT)).min(MAX_JOB_LANDING_COUNT);
+        while self.slow_job_count < MAX_SLOW_JOB_COUNT && !self.slow_landings.is_empty() {
+            let landing_count = job_size.min(self.slow_landings.len());
+            let landings = self.slow_landings.drain(..landing_count).collect();
+            self.start_slow_job(landings, false, host);
         }
         Ok(())
     }
 
-    fn start_slow_job(&mut self, mut landing: Box<Landing>, work: SlowWork, host: &mut dyn Host) {
+    fn start_slow_job(
+        &mut self,
+        landings: Vec<(Box<Landing>, SlowWork)>,
+        was_long: bool,
+        host: &mut dyn Host,
+    ) {
         let (context, view) = (self.context.clone(), self.view.clone());
-        let was_long = landing.is_long_work(&work);
         self.slow_job_count += 1;
         self.long_job_count += usize::from(was_long);
+        self.running_landing_count += landings.len();
         host.run_job(Job::for_queue(&self.branch, move || {
-            let unfinished_work = landing.prepare(&context, view, work);
-            QueueOutput::Prepared {
-                landing,
-                was_long,
-                unfinished_work,
-            }
+            let prepare_landing = |(mut landing, work): (Box<Landing>, SlowWork)| {
+                let unfinished_work = landing.prepare(&context, view.clone(), work);
+                (landing, unfinished_work)
+            };
+            let landings = landings.into_iter().map(prepare_landing).collect();
+            QueueOutput::Prepared { landings, was_long }
         }));
     }
 

@@ -23,6 +23,10 @@ pub(crate) enum Content {
     /// A duplicate of a durable batch is not verified.
     Batch(Batch, Option<Result<VerifiedRecords, StoreError>>),
     Push(WirePush, Result<PreparedPush, StoreError>),
+    /// A push of a backlogged connection, which has not been verified.
+    RefusedPush {
+        request_id: u64,
+    },
     Other(Message),
 }
 
@@ -194,6 +198,20 @@ impl Inbound {
         frames.into_iter().map(convert_frame).collect()
     }
 
+    /// Returns the refusal of `frame` if it is a push with a record that `store` lacks, for a connection that
+    /// [is backlogged](crate::SharedState::is_backlogged). It neither verifies the push nor waits for the disk.
+    pub fn refuse_new_push(store: &Store, frame: &ParsedFrame) -> Option<Self> {
+        let Ok(Message::Push { request_id, .. }) = frame.message else {
+            return None;
+        };
+        let reference = frame.list_records().last()?.reference();
+        let presence = try_without_waiting(|| store.get_presence(reference))?.ok()?;
+        (presence == Presence::Absent).then_some(Self {
+            frame_bytes: FRAME_HEADER_BYTES + frame.body.len(),
+            content: Ok(Content::RefusedPush { request_id }),
+        })
+    }
+
     /// The size of the frame, with its header.
     pub fn frame_bytes(&self) -> usize {
         self.frame_bytes
@@ -289,6 +307,13 @@ fn is_complete(store: &Store, records: &VerifiedRecords) -> bool {
     records.records().len() <= MAX_CHECKED_COUNT
         && list_references().nth(MAX_CHECKED_COUNT).is_none()
         && list_references().all(is_closed)
+}
+
+/// Returns the answer of the hub `hub_name` to a new push on a backlogged connection.
+pub(crate) fn make_backlog_error(hub_name: &str) -> SyncError {
+    let message =
+        format!("{hub_name} is overloaded: too many landings of this connection are unanswered");
+    SyncError::new(crate::ErrorCode::Overloaded, message)
 }
 
 /// Checks that `records` fit every message that will carry or name them.

@@ -1,6 +1,6 @@
 //! What a state machine reports about itself.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use weir_protocol::LandingOutcome;
 
 use crate::identity::UnpublishedArtifacts;
 use crate::token_activity::TokenActivity;
-use crate::{Identity, IdentityStatus, Membership, NodeState, Release, Scope};
+use crate::{ConnectionId, Identity, IdentityStatus, Membership, NodeState, Release, Scope};
 
 /// The state of a hub or a leaf. The store reports its own counters.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -195,6 +195,7 @@ struct SharedFields {
     is_rolled_back: AtomicBool,
     is_in_minority: AtomicBool,
     is_hub_stale: AtomicBool,
+    backlogged_connections: RwLock<BTreeSet<ConnectionId>>,
     read_fault: RwLock<Option<String>>,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
     identities: RwLock<HashMap<Identity, IdentityStatus>>,
@@ -323,6 +324,17 @@ impl SharedState {
 
     pub(crate) fn set_in_minority(&self, value: bool) {
         self.0.is_in_minority.store(value, Ordering::Relaxed);
+    }
+
+    /// Whether the hub refuses new pushes on `connection`, because too many of its landings are unanswered.
+    pub fn is_backlogged(&self, connection: ConnectionId) -> bool {
+        let connections = self.0.backlogged_connections.read();
+        (connections.unwrap_or_else(PoisonError::into_inner)).contains(&connection)
+    }
+
+    pub(crate) fn set_backlogged_connections(&self, connections: BTreeSet<ConnectionId>) {
+        let previous = self.0.backlogged_connections.write();
+        *previous.unwrap_or_else(PoisonError::into_inner) = connections;
     }
 
     pub(crate) fn set_read_fault(&self, fault: Option<String>) {

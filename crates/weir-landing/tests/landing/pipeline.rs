@@ -361,7 +361,7 @@ fn landing_at_the_end_of_a_backlog_is_merged_once() {
     );
 }
 
-/// Returns how many tasks land in 30 rounds. In each, `offered_count` fork from the tip, and the leader runs 50 jobs.
+/// Returns how many tasks land in 30 rounds. In each, `offered_count` fork from the tip, and the leader decides 45.
 fn count_landings_at_fixed_capacity(offered_count: usize) -> usize {
     let (mut fixture, _) = Fixture::with_root(&[("base", "base")]);
     let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -374,19 +374,20 @@ fn count_landings_at_fixed_capacity(offered_count: usize) -> usize {
             let source = fixture.commit(&name, &[tip], &[(&path, &name)]);
             fixture.submit(source, "main");
         }
-        for _ in 0..50 {
+        fixture.poll();
+        while fixture.host.answers.len() < 45 * (round + 1)
+            && let Some(job) = fixture.host.jobs.pop_front()
+        {
+            fixture.run_job(job);
+            fixture.flush();
             fixture.poll();
-            if let Some(job) = fixture.host.jobs.pop_front() {
-                fixture.run_job(job);
+            while fixture.commit_entry() {
+                landed_count += 1;
             }
         }
-        fixture.flush();
-        fixture.poll();
-        while fixture.commit_entry() {
-            landed_count += 1;
-        }
     }
-    landed_count
+    // The last batch may exceed the capacity.
+    landed_count * 45 * 30 / fixture.host.answers.len()
 }
 
 /// The queue accepts a backlog in which the tasks grow old, so that more of them conflict.
@@ -436,6 +437,27 @@ fn landings_of_one_large_file_repeat_few_merges_and_let_a_small_landing_pass() {
         "{earlier_count} landed first"
     );
     assert!(fixture.read_text("large") == make_text(LARGE_LINE_COUNT, &edits));
+}
+
+#[test]
+fn queued_small_merges_share_jobs() {
+    for (landing_count, expected_job_count) in [(3, 3), (40, 4), (96, 6)] {
+        let (mut fixture, root) = Fixture::with_root(&[("root", "root")]);
+        let source = fixture.commit("first", &[root], &[("first", "first")]);
+        fixture.land_cleanly(source);
+        let tickets = Vec::from_iter((0..landing_count).map(|index| {
+            let name = format!("task-{index}");
+            let source = fixture.commit(&name, &[root], &[(&name, "text")]);
+            fixture.submit(source, "main")
+        }));
+        fixture.poll();
+        let sequencer_job = fixture.host.jobs.pop_front().unwrap();
+        fixture.run_job(sequencer_job);
+        assert_eq!(fixture.host.jobs.len(), expected_job_count);
+        fixture.run_until_idle();
+        assert!(tickets.iter().all(|&ticket| !fixture.get_landing(ticket).1));
+        assert_eq!(fixture.list_paths("main").len(), landing_count + 2);
+    }
 }
 
 #[test]

@@ -299,6 +299,13 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
             body_bytes,
             decoded_bytes,
         } = group;
+        if let [frame] = &frames[..]
+            && self.client.is_some()
+            && self.driver.shared().is_backlogged(self.connection)
+            && let Some(refusal) = Inbound::refuse_new_push(self.driver.store(), frame)
+        {
+            return Ok(vec![refusal]);
+        }
         if body_bytes <= MAX_INLINE_FRAME_BYTES && decoded_bytes <= MAX_INLINE_DECODED_BYTES {
             // Other connections share this thread, and must not wait for the disk (I13).
             match Inbound::verify_cached_frames(self.driver.store(), frames) {

@@ -151,6 +151,11 @@ impl Replication {
                 replica.record_data(id);
                 replica.events.push_back(Event::Push(id, push, prepared));
             }
+            Content::RefusedPush { request_id } => {
+                replica.counters.rejected_push_count += 1;
+                let error = crate::inbound::make_backlog_error(&replica.name);
+                replica.send(id, &Message::Rejected { request_id, error });
+            }
             Content::Other(message) => self.handle_message(replica, id, message, is_client),
         }
     }

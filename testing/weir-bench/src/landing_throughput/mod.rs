@@ -31,6 +31,8 @@ use crate::workload::{generate_arrivals, make_random};
 
 /// A landing that has no answer this long after its scheduled start fails the run.
 const LANDING_TIMEOUT: Duration = Duration::from_secs(30);
+/// For this long after the administrator's last request, a hub holds all busy clients to a quarter of its cores.
+const SETUP_DELAY: Duration = Duration::from_secs(2);
 const CONNECTIONS_PER_HUB: usize = 8;
 const CHECK_NAME: &str = "unit";
 
@@ -118,6 +120,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         ])?;
     }
 
+    std::thread::sleep(SETUP_DELAY);
     for (run_index, &rate) in (1..).zip(&arguments.rates) {
         let connections = runtime.block_on(connect_with_tokens(&config, &tokens))?;
         let start_cpu_times = read_cpu_times(directory.path(), &config)?;

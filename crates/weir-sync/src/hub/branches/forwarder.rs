@@ -11,6 +11,7 @@ use super::mesh::{Mesh, Route};
 use super::replies::Caller;
 use super::sources::request_early_reports;
 use crate::hub::revocations::RevokedNames;
+use crate::inbound::make_backlog_error;
 use crate::replica::Replica;
 use crate::{ConnectionId, ErrorCode, SyncError, Time};
 
@@ -27,7 +28,7 @@ const MINORITY_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a request waits for an election among voters that this hub hears.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection with this many unanswered landings may push nothing more (journal/design/landing-admission.md).
-const MAX_BACKLOG_COUNT: usize = 32;
+const MAX_BACKLOG_COUNT: usize = 16;
 /// That holds for this long after the last outcome of one of them, so landings that are stuck stop no push.
 const BACKLOG_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -36,6 +37,13 @@ const BACKLOG_LIFETIME: Duration = Duration::from_secs(2);
 struct Backlog {
     count: usize,
     last_outcome_time: Option<Time>,
+}
+
+impl Backlog {
+    fn is_full(&self, replica: &Replica) -> bool {
+        let is_recent = |time| replica.get_age(time) < BACKLOG_LIFETIME;
+        self.count >= MAX_BACKLOG_COUNT && self.last_outcome_time.is_some_and(is_recent)
+    }
 }
 
 struct PendingRequest {
@@ -92,6 +100,7 @@ pub(super) struct Forwarder {
     /// By number, which is the order of arrival.
     requests: BTreeMap<u64, PendingRequest>,
     pending_bytes: usize,
+    /// The connections with an unanswered landing or a recent outcome.
     backlogs: BTreeMap<ConnectionId, Backlog>,
     /// It starts at random, so that an answer to an earlier process of this hub matches no request.
     last_number: u64,
@@ -176,16 +185,7 @@ impl Forwarder {
         id: ConnectionId,
     ) -> Result<(), SyncError> {
         match self.backlogs.get(&id) {
-            Some(&Backlog {
-                count,
-                last_outcome_time: Some(time),
-            }) if count >= MAX_BACKLOG_COUNT && replica.get_age(time) < BACKLOG_LIFETIME => {
-                let message = format!(
-                    "{} is overloaded: {count} landings of this connection are unanswered",
-                    replica.name
-                );
-                Err(SyncError::new(ErrorCode::Overloaded, message))
-            }
+            Some(backlog) if backlog.is_full(replica) => Err(make_backlog_error(&replica.name)),
             _ => Ok(()),
         }
     }
@@ -245,6 +245,7 @@ impl Forwarder {
     }
 
     pub(super) fn poll(&mut self, replica: &mut Replica, consensus: &Consensus, mesh: &mut Mesh) {
+        self.publish_backlogs(replica);
         self.update_destination(replica, consensus, mesh);
         if replica.now >= self.next_expiry_time {
             self.next_expiry_time = replica.now + EXPIRY_CHECK_INTERVAL;
@@ -279,6 +280,19 @@ impl Forwarder {
         if !sources.is_empty() && **leader != *replica.name {
             request_early_reports(replica, consensus, mesh, leader, &sources);
         }
+    }
+
+    /// Lets the connections' tasks refuse what [`Self::check_backlog`] would, before they verify it.
+    fn publish_backlogs(&mut self, replica: &Replica) {
+        if self.backlogs.is_empty() {
+            return;
+        }
+        self.backlogs.retain(|_, backlog| {
+            let is_recent = |time| replica.get_age(time) < BACKLOG_LIFETIME;
+            backlog.count > 0 || backlog.last_outcome_time.is_some_and(is_recent)
+        });
+        let full_backlogs = (self.backlogs.iter()).filter(|(_, backlog)| backlog.is_full(replica));
+        (replica.shared).set_backlogged_connections(full_backlogs.map(|(&id, _)| id).collect());
     }
 
     fn update_destination(&mut self, replica: &mut Replica, consensus: &Consensus, mesh: &Mesh) {

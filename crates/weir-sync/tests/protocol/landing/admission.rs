@@ -1,16 +1,43 @@
 //! Pushes of a connection whose landings are queueing at the leader.
 
+use weir_format::encode_records;
 use weir_protocol::BranchMessage;
-use weir_sync::{ErrorCode, JobKind, Message};
+use weir_sync::{
+    ConnectionId, ErrorCode, FRAME_HEADER_BYTES, Inbound, JobKind, Message, ParsedFrame,
+};
 
 use super::make_landing_request;
 use crate::support::{Cluster, WRITE_TOKEN, seconds};
+
+fn count_backlogged_connections(cluster: &Cluster, hub: &str) -> usize {
+    let machine = cluster.network.nodes[hub].machine.as_ref().unwrap();
+    let connections = (0..1000).map(ConnectionId::Inbound);
+    connections
+        .filter(|&id| machine.shared().is_backlogged(id))
+        .count()
+}
+
+#[test]
+fn only_a_push_with_a_new_record_is_refused_before_its_verification() {
+    let (mut cluster, root) = Cluster::start_with_root(2);
+    let records = cluster.make_task(root, 100);
+    let message = Message::Push {
+        request_id: 1,
+        require_visible: true,
+        records: encode_records(&records),
+    };
+    let frame = ParsedFrame::parse(message.encode().slice(FRAME_HEADER_BYTES..));
+    let store = cluster.get_store("hub-a");
+    assert!(Inbound::refuse_new_push(&store, &frame).is_some());
+    cluster.push_to_hub("hub-a", &records).unwrap();
+    assert!(Inbound::refuse_new_push(&store, &frame).is_none());
+}
 
 #[test]
 fn only_a_connection_whose_backlog_of_landings_is_advancing_has_its_pushes_refused() {
     let (mut cluster, root) = Cluster::start_with_root(3);
     let (leader, others) = cluster.find_roles("hub-a");
-    let sources = [(); 33].map(|()| cluster.push_task(&leader, root));
+    let sources = [(); 17].map(|()| cluster.push_task(&leader, root));
     for client in ["busy", "other"] {
         cluster.connect_client(client, &others[0], WRITE_TOKEN);
     }
@@ -29,15 +56,17 @@ fn only_a_connection_whose_backlog_of_landings_is_advancing_has_its_pushes_refus
     request_landing(&mut cluster, 0);
     cluster.run_for(seconds(0.05));
     cluster.network.get_node(&leader).hung_job_kind = Some(JobKind::Background);
-    for index in 1..32 {
+    for index in 1..16 {
         request_landing(&mut cluster, index);
     }
     assert_eq!(push(&mut cluster, "busy"), None);
-    request_landing(&mut cluster, 32);
+    request_landing(&mut cluster, 16);
     assert_eq!(push(&mut cluster, "busy"), Some(ErrorCode::Overloaded));
     assert_eq!(push(&mut cluster, "other"), None);
+    assert_eq!(count_backlogged_connections(&cluster, &others[0]), 1);
     // The landings are stuck.
     cluster.run_for(seconds(2.0));
+    assert_eq!(count_backlogged_connections(&cluster, &others[0]), 0);
     assert_eq!(push(&mut cluster, "busy"), None);
     cluster.network.get_node(&leader).hung_job_kind = None;
     cluster.run_for(seconds(0.1));
