@@ -101,7 +101,10 @@ impl Plan {
                 None => new_count < max_count,
             };
             new_count += usize::from(!ancestries.contains_key(&id));
-            if !records.is_empty() && parents_by_id.len() >= max_count + MAX_EXTRA_COMMIT_COUNT {
+            if parents_by_id.len() >= max_count + MAX_EXTRA_COMMIT_COUNT
+                && !records.is_empty()
+                && !is_landed(header)
+            {
                 return Self::build(target, head_ids, landed_id, &[]);
             }
             let mut parents = None;

@@ -183,6 +183,9 @@ pub(super) fn run_synchronized<T>(
         ..tree_context
     });
     drop(git);
+    if access.changes_tree() {
+        *session.write_end_time.lock() = Some(std::time::SystemTime::now());
+    }
     if let Some(directory) = &mut *guard {
         directory.add_written_files(written_files.into_inner());
     }

@@ -78,9 +78,10 @@ impl Session<'_> {
     /// Updates a `.git` that a crash, an offline command or an earlier release has left incomplete.
     pub fn repair_git_directory(&self, context: &Context) -> ApiResult<()> {
         let is_incomplete = self.lock_git_directory(|directory| match directory {
-            Some(open) => {
-                Ok(open.is_pending() || open.awaits_verification() || open.needs_rebuild())
-            }
+            Some(open) => Ok((open.is_pending()
+                || open.awaits_verification()
+                || open.needs_rebuild())
+                && open.wait_for_index_lock(Duration::ZERO).is_ok()),
             None => Ok(false),
         })?;
         if is_incomplete {
@@ -99,7 +100,7 @@ impl Session<'_> {
             && !directory.is_replaced()?
         {
             let start_time = Instant::now();
-            let directory = run_update(directory, self.tree_root, self.leaf, fetch_timeout)?;
+            let directory = run_update(directory, self, fetch_timeout)?;
             let is_daemon = self.leaf.connectivity == Connectivity::Daemon;
             entry.schedule_maintenance(guard.insert(directory), is_daemon);
             *self.git_duration.lock() += start_time.elapsed();
@@ -173,11 +174,11 @@ fn read_mounted_stats(
 
 fn run_update(
     directory: GitDirectory,
-    tree_root: &Path,
-    leaf: &Leaf,
+    command_session: &Session,
     fetch_timeout: Duration,
 ) -> ApiResult<GitDirectory> {
-    let start_time = SystemTime::now();
+    let (leaf, tree_root) = (command_session.leaf, command_session.tree_root);
+    let start_time = (command_session.write_end_time.lock()).unwrap_or_else(SystemTime::now);
     let session = Session::new(leaf, tree_root);
     save_git_moves(&directory, &session)?;
     let saved_state = session.load_saved_state()?;

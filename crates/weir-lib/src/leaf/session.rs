@@ -40,6 +40,8 @@ pub struct Session<'a> {
     pub(super) has_pending_git_update: AtomicBool,
     /// The time that the updates of `.git` have taken.
     pub(crate) git_duration: Mutex<Duration>,
+    /// When the command last stopped changing the tree.
+    pub(super) write_end_time: Mutex<Option<std::time::SystemTime>>,
 }
 
 impl<'a> Session<'a> {
@@ -55,6 +57,7 @@ impl<'a> Session<'a> {
             git_error_notice: Once::new(),
             has_pending_git_update: AtomicBool::new(false),
             git_duration: Mutex::default(),
+            write_end_time: Mutex::default(),
         }
     }
 
