@@ -161,9 +161,8 @@ impl StaleCaches {
                 if node.map_or(directory.has_cached_absence, |id| {
                     find_cached_node(id).is_some()
                 }) {
-                    // A revalidation is a further lookup of a node that the kernel holds.
                     let may_be_revalidated = node.and_then(find_cached_node).is_some_and(|node| {
-                        node.lookup_count > 1 || node.io_mode.first_id.is_some()
+                        node.was_revalidated || node.io_mode.first_id.is_some()
                     });
                     self.entries
                         .push((*parent, name.clone(), may_be_revalidated));

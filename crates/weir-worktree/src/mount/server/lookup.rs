@@ -53,7 +53,10 @@ pub(super) fn look_up_entry(
         state.table.get_mut(parent)?.has_cached_absence = true;
         return Ok(ABSENT_NODE);
     };
-    volume.reference_node(&mut state.table, id)
+    let stat = volume.reference_node(&mut state.table, id)?;
+    let node = state.table.get_mut(id)?;
+    node.was_revalidated |= node.lookup_count > 1;
+    Ok(stat)
 }
 
 pub(super) fn list_directory(

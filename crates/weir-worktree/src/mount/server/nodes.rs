@@ -80,6 +80,8 @@ pub(super) struct Node {
     /// Whether the kernel may have cached that a name is absent in this directory.
     pub has_cached_absence: bool,
     pub was_listed: bool,
+    /// Whether the kernel has looked it up while it held it. A listing does not count.
+    pub was_revalidated: bool,
     /// Whether an update has removed the last entry of this file.
     pub was_replaced: bool,
     pub users: Users,
@@ -101,6 +103,7 @@ impl Node {
             version: 0,
             has_cached_absence: false,
             was_listed: false,
+            was_revalidated: false,
             was_replaced: false,
             users: Users::default(),
             io_mode: IoMode::default(),

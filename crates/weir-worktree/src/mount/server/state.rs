@@ -160,7 +160,7 @@ impl State {
         if let Ok(node) = self.table.get_mut(id) {
             node.lookup_count = node.lookup_count.saturating_sub(count);
             if node.lookup_count == 0 {
-                node.io_mode.is_cached = false;
+                (node.io_mode.is_cached, node.was_revalidated) = (false, false);
                 self.unsettled_directories.remove_directory(id);
                 self.release_node(id);
             }
