@@ -51,8 +51,6 @@ pub(super) struct IoMode {
     pub first_id: Option<NodeId>,
     /// Whether a later node has the edits of this file.
     pub was_split: bool,
-    /// The registration of the last search, with its blob.
-    pub kept: Option<(Id, Arc<Registration>)>,
 }
 
 impl IoMode {
@@ -95,7 +93,7 @@ pub(super) fn open_node(
     let io_mode = &mut node.io_mode;
     io_mode.description_count += 1;
     if io_mode.description_count == 1 {
-        io_mode.registration = registration;
+        io_mode.registration = registration.map(Arc::new);
     }
     let Some(registration) = io_mode.registration.clone() else {
         io_mode.is_cached = true;
@@ -120,7 +118,7 @@ fn register_file(
     requester: Requester,
     id: NodeId,
     register: impl Fn(&File) -> io::Result<Registration>,
-) -> Option<Arc<Registration>> {
+) -> Option<Registration> {
     let node = state.table.get(id).ok()?;
     if node.io_mode.description_count > 0 {
         return None;
@@ -129,7 +127,7 @@ fn register_file(
     let file = match content {
         Content::Edited(backing_id) if shared.is_passthrough_enabled() => {
             let file = shared.volume.files.open_file(backing_id, OFlags::RDONLY);
-            return register(&file.ok()?).ok().map(Arc::new);
+            return register(&file.ok()?).ok();
         }
         Content::Stored(file, _) if file.content.kind == Kind::Blob => file,
         _ => return None,
@@ -142,22 +140,13 @@ fn register_file(
     {
         return None;
     }
-    if let Some((blob_id, registration)) = &state.table.get(id).ok()?.io_mode.kept
-        && *blob_id == file.content.id
-    {
-        return Some(Arc::clone(registration));
-    }
     let registration = MutexGuard::unlocked(state, || {
         let object = open_object(shared, requester, id, file.content.id, size?)?;
         register(&object)
             .ok()
             .filter(|_| shared.is_passthrough_enabled())
-            .map(Arc::new)
     });
-    let node = state.table.get_mut(id).ok()?;
-    if shared.keeps_registrations {
-        node.io_mode.kept = registration.clone().map(|it| (file.content.id, it));
-    }
+    let node = state.table.get(id).ok()?;
     registration.filter(|_| node.content == content && node.users.writer_count == 0)
 }
 

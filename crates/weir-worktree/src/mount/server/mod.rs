@@ -92,7 +92,6 @@ struct Shared {
     locks: FileLocks,
     mappable_files: MappableFiles,
     throttle: SearchThrottle,
-    keeps_registrations: bool,
     notifier: OnceLock<Notifier>,
     /// The major and minor number of the mount's file system.
     device: OnceLock<(u32, u32)>,
@@ -167,7 +166,6 @@ impl MountServer {
             locks: FileLocks::default(),
             mappable_files,
             throttle: SearchThrottle::default(),
-            keeps_registrations: std::env::var_os("WEIR_KEEP_REGISTRATIONS").is_some(),
             notifier: OnceLock::new(),
             device: OnceLock::new(),
             last_git_view: Default::default(),
