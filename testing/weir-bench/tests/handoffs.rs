@@ -125,6 +125,9 @@ fn cold_receivers_are_timed_and_a_wrong_file_fails_the_run() {
     let benchmark = Benchmark::new();
     let (report, _) = benchmark.read_report(&mut benchmark.build_command(&arguments));
     assert_eq!(report["kind"], "stale");
+    let herd = ["cold-receivers --files 600 --landings 60 --receivers 3 --interval 0.1 --seed 1"];
+    let (report, _) = benchmark.read_report(&mut benchmark.build_command(&herd));
+    assert_eq!(report["kind"], "stale");
 
     let script = r#"if [ "$1" = ls-files ]; then echo wrong >"$(git ls-files | tail -1)"; fi
         exec git "$@""#;

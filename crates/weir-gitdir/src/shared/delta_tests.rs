@@ -96,8 +96,13 @@ fn bases_of_deltas_do_not_count_as_unused_bytes() {
 #[test]
 fn blob_is_compressed_if_the_entry_of_its_base_is_damaged() {
     let mut fixture = Fixture::new();
-    let path = (fixture.shared.read_state().unwrap().packs[0].path).with_extension("pack");
-    fs::write(&path, vec![0x30; path.metadata().unwrap().len() as usize]).unwrap();
+    let pack = fixture.shared.read_state().unwrap().packs[0].clone();
+    let path = pack.path.with_extension("pack");
+    let mut content = fs::read(&path).unwrap();
+    for entry in pack.list_entries().unwrap() {
+        content[entry.range.end as usize - 10] ^= 1;
+    }
+    fs::write(&path, content).unwrap();
     let ids = land_jump(&mut fixture, 10);
     assert_eq!(count_deltas(&fixture, &ids), 0);
 }

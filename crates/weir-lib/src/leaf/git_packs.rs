@@ -71,8 +71,7 @@ impl GitPacks {
         }
     }
 
-    /// Stops the thread. Outside a daemon, it then compacts the packs if this process has added any.
-    pub(super) fn close(&self) {
+    fn stop_thread(&self) {
         if let Some((subscription, handle)) = self.follower.lock().take() {
             if self.is_daemon {
                 self.shared.stop_follower();
@@ -80,6 +79,11 @@ impl GitPacks {
             subscription.close();
             let _ = handle.join();
         }
+    }
+
+    /// Stops the thread. Outside a daemon, it then compacts the packs if this process has added any.
+    pub(super) fn close(&self) {
+        self.stop_thread();
         if !self.is_daemon
             && self.shared.has_added_pack()
             && let mut packs =
@@ -93,9 +97,7 @@ impl GitPacks {
 
 impl Drop for GitPacks {
     fn drop(&mut self) {
-        if let Some((subscription, _)) = self.follower.get_mut() {
-            subscription.close();
-        }
+        self.stop_thread();
     }
 }
 

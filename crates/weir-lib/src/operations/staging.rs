@@ -52,7 +52,7 @@ pub(crate) fn stage_during_download(
     let root = session.tree_root;
     let (sink, shared_packs) = (&session.sink, &session.leaf.git_packs.shared);
     let stage_files = || {
-        let id = repository.wait_for_manifest(expected)?;
+        let id = repository.wait_for_manifest(expected, &subscription)?;
         let history = History::new(repository.clone());
         let context = weir_worktree::TreeContext::new(&history, sink);
         let mut pack = has_git.then(|| shared_packs.start_pack().ok()).flatten();
@@ -128,7 +128,11 @@ impl IncomingRepository {
 
     /// Returns the first deferred manifest that fits `expected`: heads arrive before their ancestors. Returns `None`
     /// if the download ends first.
-    fn wait_for_manifest(&self, expected: ExpectedManifest<'_>) -> Option<Id> {
+    fn wait_for_manifest(
+        &self,
+        expected: ExpectedManifest<'_>,
+        subscription: &BlobSubscription,
+    ) -> Option<Id> {
         let is_expected = |reference: Reference| match expected {
             ExpectedManifest::Revision(id) => reference.id == id,
             ExpectedManifest::HeadOf { branch } => matches!(
@@ -144,7 +148,8 @@ impl IncomingRepository {
                 }
                 last_sequence = deferred.sequence;
             }
-            std::thread::sleep(POLL_INTERVAL);
+            // The scope may lack that manifest, and the download must not wait for it.
+            drop(subscription.receive_blobs(POLL_INTERVAL));
         }
         None
     }

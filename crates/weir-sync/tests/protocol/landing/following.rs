@@ -86,6 +86,8 @@ fn a_hub_that_has_served_a_clone_caches_later_landings_before_the_next_one() {
     cluster.push_to_hub("hub-a", &records).unwrap();
     let tip = cluster.land("hub-a", records[200].id).0;
     start_follower(&mut cluster, "first", "hub-c");
+    // Its fetch of the next tip would cache the blob too.
+    cluster.network.get_node("first").is_paused = true;
     cluster.run_for(seconds(2.0));
     let records @ [blob, source] = &cluster.make_task(tip, 100);
     cluster.push_to_hub("hub-a", records).unwrap();
