@@ -17,7 +17,7 @@ use crate::Store;
 
 /// The most fetches whose blobs wait for the subscriber. The verification of the next one then waits too.
 const MAX_QUEUED_FETCH_COUNT: usize = 8;
-/// The selection is cleared when no manifest or blob has changed it for this long.
+/// The selection is cleared after its last blob, or when no manifest or blob has changed it for this long.
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A hash-checked blob, which may not be stored yet.
@@ -56,7 +56,8 @@ struct Queue {
 
 pub(crate) struct BlobSender {
     options: SubscriptionOptions,
-    selection: Mutex<Selection>,
+    /// All subscriptions share it: a clone subscribes after its daemon has begun to fetch.
+    selection: Arc<Mutex<Selection>>,
     queue: Mutex<Queue>,
     queue_changed: Condvar,
 }
@@ -96,6 +97,9 @@ impl BlobSender {
             selection.ids.remove(&blob.record.id);
         }
         selection.change_time = Some(Instant::now());
+        if selection.ids.is_empty() {
+            *selection = Selection::default();
+        }
         drop(selection);
 
         let must_wait = |queue: &mut Queue| {
@@ -164,7 +168,10 @@ impl Store {
     pub fn subscribe_to_blobs(&self, options: SubscriptionOptions) -> BlobSubscription {
         let sender = Arc::new(BlobSender {
             options,
-            selection: Mutex::default(),
+            selection: (self
+                .get_blob_sender()
+                .map(|sender| sender.selection.clone()))
+            .unwrap_or_default(),
             queue: Mutex::default(),
             queue_changed: Condvar::new(),
         });
