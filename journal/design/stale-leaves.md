@@ -84,3 +84,40 @@ The new version also has the spliced git index, and updates `.git` within every 
 - **A repeated clone cost the hub more.** Its CPU is counted until the checkout returns, which now includes git's pack and takes 1.5 to 5.6 s longer, and an idle hub used about 0.04 s a second. That explains only part of it.
 - A cold cache costs an index lookup, a `mincore` and a read for each record, with no single peak in the profile. Filling the cache as landings arrive would move that off the receiver's path.
 - The effect of a herd of clones on other agents was not measured: the one run of `fleet overload --concurrent-clones 17` exceeded its time limit, set-up included.
+
+## A jump's blobs as git deltas
+
+A profile of a jump of 30,885 files showed 9.2 s of the leaf's CPU: deflate 17%, zstd 9%, BLAKE3 8% and SHA-1 4%. After the download, git's pack decoded each blob again and compressed it.
+
+| Option for git's pack | Verdict |
+|---|---|
+| No compression | Not built. It writes four times the bytes, which a tree's links keep |
+| Writing the pack after the command returns | `git diff` would fail meanwhile |
+| A thin pack | git finds a delta's base only in the same pack |
+| **The fetched delta in git's format, and a copy of its base's compressed entry** | Chosen. The pack has 89 MB. A chain has at most four bases, and merges and rebuilds copy them along |
+
+The pack is written during the download, from verified records. The store selects the first entry at each path of the arriving manifests, so nobody has to read the tree first.
+Our first version gave each subscription its own selection. A clone's manifests sometimes arrived before staging had subscribed, which then got no blob; a test that failed under load showed it. The figures below are from before that fix.
+
+A hub that has served a clone or a jump now caches the blobs of new tips once a second, and a full cache evicts its oldest eighth. Its cost for the landing rate was not measured.
+
+Three alternating runs of `cold-receivers --receivers 2` on an idle machine:
+
+| | Before | After | Cause |
+|---|---|---|---|
+| A stale leaf, until `git status`, s | 5.2 to 5.9 | 3.4 to 3.8 | Deltas and the single decoding, not measured apart: 6.4 to 6.9 against 3.9 to 4.9 with one hub build, on a busy machine |
+| The hub's CPU for the first jump, s | 1.28 to 2.39 | 0.74 to 0.86 | The current cache |
+| The same for the second | 0.71 to 1.81 | 0.76 to 0.90 | |
+| A clone, s | 6.0 to 7.9 | 5.8 to 7.4 | No gain |
+| The hub's CPU for a clone, s | 0.86 to 1.16 | 0.81 to 1.13 | No gain |
+
+**What remains**, from profiles on a busy machine:
+
+- A jump takes 7.4 s of CPU on two cores: writing files 2.9, verifying 52,000 blobs 2.0, git's pack 1.1, the state machine 0.6. P2 keeps the writes after the download.
+- A clone keeps both cores busy. The kernel has about 40%, deflate 17%, zstd 5% and BLAKE3 4%, so dropping the superseded versions would gain little. The rest is flat.
+- An idle hub used 0.04 s of CPU a second, which is about 0.25 s of each clone's figure. Context switches are a fifth of the rest.
+- A leaf that moves to a hub with a cold cache costs that hub 3 s.
+- Without a daemon, a jump syncs its files before it exits. With over 1 GB of other dirty data that was 31,000 fsyncs and about 30 s.
+
+**Herds.** 36 stale leaves, 1.67 s apart, did not finish within 190 s including their set-up, and left no figure. 124 clones at once from one hub all finished within 47 s, on the disk of the hubs and of six agents.
+Those agents' checkouts waited up to 3.3 s for the hub and 9.3 s for their own file writes, and 32 operations failed, among them landings for which no two hubs had stored the newest tip. The file writes suggest the shared disk, so this needs separate machines.
