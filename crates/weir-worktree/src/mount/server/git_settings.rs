@@ -3,7 +3,7 @@
 //! Without the fsmonitor hook, that cache is exact only for this server's directories, whose sizes change with their
 //! entries. So it is on only for a process whose work tree has no other directory. The two nodes are not in the node table.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -11,11 +11,12 @@ use std::path::Path;
 use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, ReplyData, ReplyOpen};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, openat, statat, statx};
-use weir_fsmonitor::has_leading_tree_extension;
+use weir_fsmonitor::{has_leading_tree_extension, read_mounts};
 use weir_gitdir::settings::{SERVED_DIRECTORY_NAME, SERVED_FILE_NAME};
 use weir_os::mount_table::MountTable;
 
 use super::Shared;
+use super::mounting::read_namespace;
 use super::nodes::{Attributes, NodeId, ROOT};
 use super::requester::Requester;
 use super::volume::NodeStat;
@@ -135,7 +136,14 @@ fn sees_only_served_directories(shared: &Shared, requester: Requester) -> Option
 fn examine_view(shared: &Shared, requester: Requester, mount_id: u64) -> Option<View> {
     let mut table_file = File::open(format!("/proc/{}/mountinfo", requester.0)).ok()?;
     let mut text = Vec::new();
-    table_file.read_to_end(&mut text).ok()?;
+    let namespace = fs::read_link(format!("/proc/{}/ns/mnt", requester.0));
+    if namespace.is_ok_and(|name| {
+        read_namespace().is_ok_and(|own_name| own_name == name.as_os_str().as_bytes())
+    }) {
+        text = read_mounts(Path::new(&format!("/proc/{}/cwd", requester.0))).ok()?;
+    } else {
+        table_file.read_to_end(&mut text).ok()?;
+    }
     let table = MountTable::parse(&text)?;
     let masked_paths = table.list_masked_paths(table.find_mount_point(mount_id)?, false);
     let nodes = &shared.volume.state.lock().table;
