@@ -290,7 +290,8 @@ impl Leaf {
         let result = self.run_request(Request::WaitUntilPublished { id }, context);
         result.map(drop).map_err(|error| {
             let message = format!("another tree of this leaf has not pushed {id:.12} yet");
-            error.with_context(message).with_detail("id", id)
+            // A caller would take an `id` in the error for its own commit.
+            error.with_context(message)
         })
     }
 

@@ -161,6 +161,10 @@ impl Operation for MergeRequest {
             others.extend(heads);
         }
         let others = earlier_targets.unwrap_or(others);
+        // The write would wait too, but its failure would report the merge as possibly published.
+        for &id in &others {
+            session.leaf.wait_until_published(id, context)?;
+        }
         let start_time = Instant::now();
         let previous_id = session.get_current_id(context)?;
         let input_ids = [&others, previous_id.as_slice()].concat();

@@ -159,7 +159,7 @@ fn a_write_carries_the_content_of_another_outbox_and_waits_for_its_commits() {
             outcome.get_text()
         );
         assert!(
-            outcome.get_text().contains("has not pushed"),
+            outcome.get_text().contains("has not pushed") && !outcome.get_text().contains("\"id\""),
             "{command}: {}",
             outcome.get_text()
         );
