@@ -10,12 +10,37 @@ on an idle machine, two leaves added their 2,000 trees in 75 s, and then ran abo
 | Cause | How it showed | Change |
 |---|---|---|
 | `pre_exec` made the daemon fork for each mount server | By reading. A fork copies all page tables, and then each written page faults. `worktree add` had grown from 112 to 1,160 ms with the trees | posix_spawn(3). The child detaches itself. Not measured alone |
-| Each tree has six mounts, and `/proc/self/mountinfo` prints all | With 1,000 trees of 3,000 files, on a busy machine: 1.7 MB and 64 ms for one read. git's hook read it at each call, and the daemon for each connection. 167 of a `git status`'s 203 ms passed before it looked at a file. Past its 500 ms the hook gives up, and git examines every file, which adds load | Above 32 KiB, listmount(2) and statmount(2) give only the tree's own mounts |
+| Each tree has six mounts, and `/proc/self/mountinfo` prints all | With 1,000 trees of 3,000 files, on a busy machine: 1.7 MB and 64 ms for one read. git's hook and the server of git's settings read it at each call, and the daemon for each connection. 167 of a `git status`'s 203 ms passed before it looked at a file. Past its 500 ms the hook gives up, and git examines every file, which adds load | Above 32 KiB, listmount(2) and statmount(2) give only the tree's own mounts |
 | A pull waited until no manifest at all was being fetched | In that run pulls took 29 s at p50, while the hubs used 0.2 cores and the daemon 2 | It waits only for manifests that can add to the scope. In the protocol test, a pull ended only after a stream of 60 handoffs, and now during it |
 | From the fourth outstanding manifest on, fetches lose their closure form | `checkout.wait` took 5 s at p50. Each fetch then needs a round trip for every commit of its task, so more are outstanding | Up to 12 awaited manifests keep it. Ten concurrent handoffs of four commits request 10 references instead of 80 |
 | glibc has eight arenas for each core, and a busy daemon is never trimmed | 8.8 GB after adding 750 trees, and 1 GB once trimmed | One arena for each core, and at least 16 |
 
 The third and fourth were found by reading, and confirmed in virtual time. The run that pointed to them shared its machine and disk with builds, so their share of its waits is unknown.
+
+## What the changes gain
+
+| Measure | Before | After |
+|---|---|---|
+| The mount table alone: `weir status` in a tree of 1,000 files beside 6,000 mounts, on two reserved cores; medians of three alternated rounds | 59, 62, 64 ms | 10, 10, 10 |
+| All but the fork: two leaves of 500 trees and 3,000 files, each on 10 cores, at the fleet's rate; the set-up | 183 s | 48 |
+| Its handoffs, p50 and p99 | 27 s; 263 failures | 1,047 and 2,847 ms; none |
+| Its pulls at p50; a daemon's cores and memory | 29 s; 2.0; 1,463 MB | 312 ms; 1.0; 366 MB |
+
+The last three rows are one run each, on a machine with a load average of 100 to 220 whose disk served builds too. The later build also has git's untracked cache and other work, so they show only that the collapse is gone.
+
+## What stands in the way
+
+**The target is not met, and the full size has not run since these changes.** The later run waits for the disk: one fsync of a tree's journal took 33 ms at p50, tasks waited for I/O 59% of the time, and a daemon used one core.
+By strace, a `commit --push` makes 10 fsyncs and a checkout 5, and the maintenance of git's packs adds 6 to each. With task starts, 1,000 agents need about 1,000 a second.
+By calculation, they also replace git's index of 6 MB over 50 times a second, and the kernel writes back each that lives for 30 s. `.git` is derived, so its fsyncs are the ones to remove or to batch across trees.
+At 12 descriptors for each connected tree, a limit of 20,000 allows about 1,600.
+
+## What the history checker found
+
+With a token for each tree, `merge --all-heads` of a neighbour's unpushed head failed only in its write, after 5 s whatever `--timeout` said. The error then named the merge as possibly published, although nothing was stored.
+It now waits before it merges. That wait's error also had the neighbour's commit as its `id`, which callers take for their own.
+
+The checker's first rule, that every hub names the token, was stricter than the documented one: a hub that fetches a commit while both acknowledging hubs are down names none.
 
 ## Options for the mount table
 
