@@ -33,7 +33,7 @@ Refusing at the leader is worse than nothing, because every hub has already veri
 
 ## The rule
 
-A push does not say whether it will be landed, and handoffs must not suffer for the landing queue. So a hub refuses, retryably, only the pushes of a connection that itself has 32 unanswered landings.
+A push does not say whether it will be landed, and handoffs must not suffer for the landing queue. So a hub refuses, retryably, only the pushes of a connection that itself has 16 unanswered landings.
 An agent waits for its landing, so it never meets the limit. Only a client that multiplexes many tasks can offer more than the leader decides.
 
 The limit holds only within 2 s of an outcome on that connection. Without a leader, or while a landing waits for a source that has yet to be pushed, pushes then go through again.
@@ -63,3 +63,29 @@ On a quiet machine, with the hubs on 12 cores, in three alternating runs of 15 s
 A repetition on the busy machine showed the overloaded leader [transferring its role](leader-placement.md), and during such a pause every push was admitted. At the lower rate the queue probably ran empty between swings.
 So the limit and its duration were raised, and an overloaded leader stays. That version has not been measured on the quiet machine.
 On four cores of the busy one, in one run each at 600 and 1,200 offered, it landed 441 and 340 a second, against 439 and 337. So the rate did not change, and only the p99 at 1,200 fell, from 6.7 to 3.2 s.
+
+## A shorter queue, and cheaper refusals
+
+A profile at 2,160 offered found no saturated thread. The sequencer took 0.34 ms a task and the leader's state machine 0.4, of 6 on the three hubs. So the limit is the CPU time of the 12 cores:
+rebuilding delta chains took 23% of it, malloc 14% and futex calls 12%. Three changes followed. Each was added in turn on two cores of a busy machine, in three runs at 900 offered.
+
+| Change | Landed a second | p50, s |
+|---|---|---|
+| Before | 311, 340, 370 | 1.4 to 1.6 |
+| Queued small merges share four jobs, of at most 16 each | 327, 365, 502 | 1.0 to 1.8 |
+| A connection's task refuses a push before it verifies it | 389, 368, 377 | 1.2 |
+| A limit of 12 landings in place of 32. We chose 16, which 13 agents on one token cannot reach | 457, 402, 457 | 0.4 to 0.5 |
+| In place of that, four arenas for each core and a trim threshold of 64 MiB. Not adopted | 348, 442, 411 | 1.0 to 1.4 |
+
+Only the lower limit's gain exceeds that noise by itself. On a quiet machine, with the hubs on 12 cores, in three alternating runs of 10 s of one binary with switches:
+
+| | 2,160 offered | 4,320 offered | p99 there, ms | The leader's ms a task |
+|---|---|---|---|---|
+| Before | 1,383, 1,529, 1,530 | 1,375, 1,389, 1,383 | 737 to 796 | 2.5 to 2.9 |
+| All three | 1,568, 1,765, 1,639 | 1,515, 1,727, 1,610 | 388 to 472 | 2.1 to 2.4 |
+
+Twice the load now keeps 97 to 98% of the rate. No run lost its leader, and the earlier loss was not traced. The benchmark no longer started on 0.4.0, so that comparison is with the runs above, and no run lasted 60 s.
+
+Both rows wait 2 s after the setup, which the earlier runs did not. By reading, the administrator counts as [a light client](fairness.md) for that long, and the hubs then admit 450 landings a second. That may explain the slow first 2 s of [earlier runs](landing-queue.md#runs-of-a-minute).
+
+**What remains.** A hub reads each delta's chain from its log again, so that it acknowledges no delta on a damaged base. A cache of contents would skip that check. mimalloc gained 19% above, but would also apply to every leaf.
