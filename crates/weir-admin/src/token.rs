@@ -17,7 +17,9 @@ use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::provision::{ADMIN_TOKEN_NAME, generate_token};
 use weir_node::{ClientConfig, get_unix_time, keep_known_addresses, write_private_file};
-use weir_protocol::{ISSUER_SEPARATOR, Limits, hash_issued_name, validate_token_name};
+use weir_protocol::{
+    ISSUER_SEPARATOR, Limits, hash_issued_name, validate_issued_name, validate_token_name,
+};
 use weir_sync::{Access, AdminChange, Membership, NodeState, Token, hash_token};
 
 use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_file_durably};
@@ -319,7 +321,7 @@ fn list_revocations(name: &str, membership: &Membership) -> ApiResult<Vec<(Id, A
             .map(|hash| (hash, AdminChange::RevokeToken { hash }))
             .collect());
     };
-    validate_token_name(own_name)?;
+    validate_issued_name(own_name)?;
     let issuers = tokens.filter(|token| token.name == issuer_name && token.issuer_key.is_some());
     let build_revocation = |issuer: &Token| {
         let change = AdminChange::RevokeIssuedName {

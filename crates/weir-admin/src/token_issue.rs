@@ -10,7 +10,7 @@ use weir_console::output::escape_local_path;
 use weir_lib::secrets::check_secret_path;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{ClientConfig, get_unix_time};
-use weir_protocol::{Access, Issuer, Limits};
+use weir_protocol::{Access, Issuer, Limits, validate_issued_name};
 
 use super::directory::is_present;
 use super::token::{
@@ -44,6 +44,7 @@ pub struct IssueArguments {
 }
 
 pub(super) fn issue_token(arguments: IssueArguments, context: &CommandContext) -> ApiResult<()> {
+    validate_issued_name(&arguments.name)?;
     let Limits { branches, paths } = arguments.limits.into_limits()?;
     let issuer_path = context.resolve_path(&arguments.issuer);
     let config = ClientConfig::load(&issuer_path)?;

@@ -5,6 +5,7 @@ use std::io::Read;
 
 use weir_format::{Entry, FileState, Id, ManifestHeader, Mode, Reference};
 use weir_history::RecordSink;
+use weir_protocol::LFS_BRANCH_PREFIX;
 
 use crate::lfs::{LfsStore, Pointer, compute_pointer, write_checked_file};
 use crate::{Bridge, GitError, Result};
@@ -12,7 +13,7 @@ use crate::{Bridge, GitError, Result};
 const OBJECT_PATH: &[u8] = b"object";
 
 fn format_branch(pointer: &Pointer) -> String {
-    format!("weir/lfs/{}", pointer.format_hash())
+    format!("{LFS_BRANCH_PREFIX}{}", pointer.format_hash())
 }
 
 impl Bridge<'_> {

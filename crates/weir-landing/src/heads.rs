@@ -194,16 +194,17 @@ pub(crate) fn resolve_branch_before(
     Ok(source.id)
 }
 
-/// Returns the first of `heads` that a working tree can use. One with an invalid file stands for its nearest valid
-/// ancestor along first parents on its branch.
+/// Returns the first of `heads` that a working tree can use, and that is not `is_excluded`. Any other stands for its
+/// nearest such ancestor along first parents on its branch.
 pub(crate) fn select_valid_commit(
     context: &JobContext,
     heads: &[Id],
+    is_excluded: impl Fn(Id) -> Result<bool, HistoryError>,
 ) -> Result<Option<Id>, HistoryError> {
     for &head in heads {
         let mut commit = context.read_info(head)?;
         for _ in 0..MAX_VALIDATED_COMMIT_COUNT {
-            if !context.history.has_invalid_file(commit.id)? {
+            if !is_excluded(commit.id)? && !context.history.has_invalid_file(commit.id)? {
                 return Ok(Some(commit.id));
             }
             let Some(&parent_id) = commit.parents.first() else {

@@ -2,12 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use weir_history::{Change, History, Tree};
+use weir_format::{Id, ManifestHeader, Pusher};
+use weir_history::{
+    Change, History, HistoryError, SubmoduleCache, Tree, find_submodules, is_occupied,
+};
 use weir_protocol::{Action, Membership, RefusalReason};
-use weir_store::ManifestInfo;
+use weir_store::{ManifestInfo, Store};
 
 use crate::error::LandingError;
 use crate::landing::Landing;
+
+/// Whether a client whose token may have limits has pushed `id`. What a leader has written has passed them.
+pub(crate) fn has_confined_pusher(
+    store: &Store,
+    membership: &Membership,
+    id: Id,
+) -> Result<bool, HistoryError> {
+    let text = store.find_pusher_text(id)?;
+    let pusher = text.as_deref().map(Pusher::parse);
+    Ok(pusher.is_some_and(|pusher| {
+        pusher.unix_time > 0 && membership.may_be_confined(&pusher.token_name)
+    }))
+}
 
 impl Landing {
     /// Refuses the landing unless its token's limits allow `action`.
@@ -51,9 +67,33 @@ impl Landing {
         Ok(())
     }
 
-    /// As [`Self::authorize_changes`], for a branch's first tip.
-    pub(crate) fn authorize_tree(&self, tree: &Tree) -> Result<(), LandingError> {
-        self.authorize_changes(&Tree::default().diff(tree))
+    /// As [`Self::authorize_changes`], for the submodules of the landing with `header`, which are not in its tree.
+    pub(crate) fn authorize_submodules(
+        &self,
+        history: &History,
+        tip: &Tree,
+        header: &ManifestHeader,
+    ) -> Result<(), LandingError> {
+        let Some(new) = find_submodules(header).filter(|_| !self.limits.paths.is_empty()) else {
+            return Ok(());
+        };
+        let manifest = &tip.layers()[0];
+        let old = match find_submodules(manifest.header()) {
+            Some(submodules) => submodules.into(),
+            None => SubmoduleCache::default().load_submodules(history, manifest.id())?,
+        };
+        let present_paths = old.keys().filter(|path| !is_occupied(tip, path));
+        (present_paths
+            .chain(new.keys())
+            .filter(|&path| old.get(path) != new.get(path)))
+        .try_for_each(|path| self.authorize(Action::LandPath(path)))
+    }
+
+    /// As [`Self::authorize_changes`], for all that the source has, as a branch's first tip.
+    pub(crate) fn authorize_first_tip(&self, history: &History) -> Result<(), LandingError> {
+        self.authorize_changes(&history.diff(None, Some(self.source))?)?;
+        let submodules = SubmoduleCache::default().load_present_submodules(history, self.source)?;
+        (submodules.keys()).try_for_each(|path| self.authorize(Action::LandPath(path)))
     }
 
     /// Refuses a landing that the leader has started on behalf of a pusher that may have limits. It has only the name.

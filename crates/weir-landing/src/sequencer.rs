@@ -22,6 +22,7 @@ use crate::heads::{
 };
 use crate::job::JobContext;
 use crate::landing::{Landing, Requester, validate_new_files};
+use crate::limits::has_confined_pusher;
 use crate::policy::{apply_pause_request, enforce_policy, list_ancestors};
 use crate::tip::Tip;
 use crate::view::ProposalView;
@@ -42,6 +43,8 @@ pub(crate) struct Sequencer {
     tip: Option<Tip>,
     /// While the branch is unprotected, the heads on which landings are being tried.
     candidate_tips: BTreeMap<Id, Tip>,
+    /// The tip when the branch's protection last ended.
+    last_tip: Option<Id>,
     /// The tokens when the running job started.
     pub(crate) membership: Arc<Membership>,
 }
@@ -67,6 +70,7 @@ impl Sequencer {
                 .is_some_and(|record| record.state == BranchState::Unprotected),
             tip: None,
             candidate_tips: BTreeMap::new(),
+            last_tip: record.and_then(|record| record.former_tip.as_deref().copied()),
             membership: Arc::default(),
         }
     }
@@ -152,6 +156,14 @@ impl Sequencer {
         self.policy.is_empty() && self.controls.paused_by.is_none()
     }
 
+    /// Chooses among `heads` the one that becomes the tip unchecked, and so may not be a confined token's commit.
+    fn select_first_tip(&self, heads: &[Id]) -> Result<Option<Id>, HistoryError> {
+        select_valid_commit(&self.context, heads, |id| {
+            Ok(Some(id) != self.last_tip
+                && has_confined_pusher(&self.context.store, &self.membership, id)?)
+        })
+    }
+
     fn set_controls(&mut self, controls: Controls) {
         self.are_controls_changed |= controls != self.controls;
         self.controls = controls;
@@ -207,7 +219,7 @@ impl Sequencer {
                     if heads.is_empty() {
                         heads.extend(resolve_branch(&self.context, &self.branch)?);
                     }
-                    let head = select_valid_commit(&self.context, &heads)?;
+                    let head = self.select_first_tip(&heads)?;
                     if let Some(head) = head {
                         self.restore_former_tips(head, run)?;
                     }
@@ -219,6 +231,9 @@ impl Sequencer {
             }
             None if was_protected => {
                 self.reopen_closed_tip(run)?;
+                if let BranchState::Tip(id) = self.state {
+                    self.last_tip = Some(id);
+                }
                 self.tip = None;
                 self.policy = Policy::default();
                 self.set_controls(controls);
@@ -276,7 +291,7 @@ impl Sequencer {
         let mut heads = list_open_heads(&self.context, &self.branch)?;
         if self.state == BranchState::AwaitingFirstTip
             && self.admits_any_head()
-            && let Some(newest) = select_valid_commit(&self.context, &heads)?
+            && let Some(newest) = self.select_first_tip(&heads)?
         {
             self.propose(BranchState::Tip(newest), run);
         }
@@ -401,7 +416,7 @@ impl Sequencer {
         landing.authorize(Action::LandSource(&source.branch))?;
         let has_path_limits = !landing.limits.paths.is_empty();
         if has_path_limits {
-            landing.authorize_tree(&self.context.history.load_tree(source.id)?)?;
+            landing.authorize_first_tip(&self.context.history)?;
         }
         let mut ancestors = Vec::new();
         if !self.controls.stack_checks.is_empty() {
@@ -428,7 +443,7 @@ impl Sequencer {
             self.validate_tree(source.id)?;
         }
         if let Some(other_head) = head.filter(|&head| head != source.id) {
-            head = select_valid_commit(&self.context, &[other_head])?;
+            head = self.select_first_tip(&[other_head])?;
             if head.is_none() {
                 let mut heads = Vec::new();
                 for id in list_open_heads(&self.context, &self.branch)? {
@@ -442,7 +457,7 @@ impl Sequencer {
                         heads.push(id);
                     }
                 }
-                head = select_valid_commit(&self.context, &heads)?.or(own_head);
+                head = self.select_first_tip(&heads)?.or(own_head);
             }
             let first_tip = head.filter(|&head| head != source.id).unwrap_or(other_head);
             // The refusal must come before the branch is protected.

@@ -25,8 +25,8 @@ mod tag;
 
 pub use admin::{
     ADMIN_TOKEN_NAME, Access, Action, AdminChange, AdminKey, HubAddress, ISSUER_SEPARATOR, Issuer,
-    Limits, Membership, Removal, TOKEN_FLUSH_TIMEOUT, Token, hash_issued_name, hash_token,
-    validate_token_name,
+    LFS_BRANCH_PREFIX, Limits, Membership, Removal, TOKEN_FLUSH_TIMEOUT, Token, hash_issued_name,
+    hash_token, validate_issued_name, validate_token_name,
 };
 pub use branch::{
     BranchRecord, BranchState, LandingConflict, LandingKind, LandingOutcome, LandingRequest,

@@ -467,7 +467,7 @@ fn add_retry_hint(error: ApiError) -> ApiError {
 /// Returns the error for a landing that the leader refused.
 pub fn build_refusal_error(reason: RefusalReason, message: String) -> ApiError {
     match reason {
-        RefusalReason::Forbidden => ApiError::new(ErrorCode::Forbidden, message).with_hint("`weir branch list` shows the policy, and `weir check list` the results"),
+        RefusalReason::Forbidden => ApiError::new(ErrorCode::Forbidden, message).with_hint("unless the token's own limits are the cause, `weir branch list` shows the policy, and `weir check list` the results"),
         RefusalReason::ChecksPending => ApiError::new(ErrorCode::ChecksPending, message).with_hint("the commit is pushed; request its landing again once the checks have run, as `weir land --wait` does"),
         RefusalReason::BranchPaused => ApiError::new(ErrorCode::BranchPaused, message).with_hint("the commit is pushed; request its landing again after the pause, as `weir land --wait` does"),
         RefusalReason::UnknownBranch => ApiError::new(ErrorCode::NotFound, message).with_hint("`weir branch list` and `weir heads --open` list the branches; a branch starts with `weir commit --branch NAME --push`"),

@@ -9,10 +9,13 @@ use super::glob::{covers_branch_glob, covers_path_glob, matches_branch, matches_
 use crate::codec::{read_names, write_names};
 use crate::{ADMIN_TOKEN_NAME, Access, ErrorCode, SyncError, Token};
 
+/// Begins the branches of the uploaded Git LFS objects. Each is a closed manifest without parents, which closes nothing.
+pub const LFS_BRANCH_PREFIX: &str = "weir/lfs/";
+
 /// One thing that a client does with a token.
 #[derive(Clone, Copy, Debug)]
 pub enum Action<'a> {
-    /// Storing blobs, or asking for a landing whose details the leader checks.
+    /// Storing blobs or Git LFS objects, or asking for a landing whose details the leader checks.
     Write,
     /// Storing a commit on this branch that no hub holds.
     Commit(&'a str),
@@ -39,7 +42,12 @@ pub enum Action<'a> {
 impl<'a> Action<'a> {
     /// Returns the action of storing a new manifest with `header`.
     pub fn from_header(header: &'a ManifestHeader) -> Self {
-        if header.closed {
+        if header.closed
+            && header.parents.is_empty()
+            && header.branch.starts_with(LFS_BRANCH_PREFIX)
+        {
+            Self::Write
+        } else if header.closed {
             Self::Close(&header.branch)
         } else {
             Self::Commit(&header.branch)
@@ -123,7 +131,10 @@ impl Limits {
             Action::Commit(branch) => check_branch("commit on", branch),
             Action::Close(branch) => check_branch("close", branch),
             Action::Lock(branch) => check_branch("push to", branch),
-            Action::LandSource(branch) => check_branch("land, and so close, a commit of", branch),
+            Action::LandSource(branch) => check_branch("land, and so close, a commit of", branch)
+                .map(|text| {
+                    text + ". Start one of those from the target, merge the commit, and land that"
+                }),
             Action::LandPath(path) | Action::DropPath(path) => {
                 let text = String::from_utf8_lossy(path);
                 let is_allowed = self.paths.is_empty()

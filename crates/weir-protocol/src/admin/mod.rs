@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use weir_format::Id;
 
-pub use limits::{Action, Limits};
+pub use limits::{Action, LFS_BRANCH_PREFIX, Limits};
 pub use record::{Access, AdminChange, AdminKey, HubAddress, Removal, Token, hash_token};
-pub use secret::{ISSUER_SEPARATOR, Issuer, hash_issued_name, validate_token_name};
+pub use secret::{
+    ISSUER_SEPARATOR, Issuer, hash_issued_name, validate_issued_name, validate_token_name,
+};
 use secret::{IssuedToken, is_issued_secret};
 
 use crate::{ErrorCode, NodeState, Release, SyncError};

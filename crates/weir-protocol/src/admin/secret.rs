@@ -74,7 +74,7 @@ impl Claims {
     }
 }
 
-/// Fails unless `name` may be that of a created token, or the part of an issued token's after its issuer's.
+/// Fails unless `name` may be that of a created token.
 pub fn validate_token_name(name: &str) -> Result<(), FormatError> {
     let is_reserved = |character: char| {
         character.is_control() || character.is_whitespace() || character == ISSUER_SEPARATOR
@@ -84,6 +84,16 @@ pub fn validate_token_name(name: &str) -> Result<(), FormatError> {
     }
     let reason = format!("expected 1 to {MAX_NAME_BYTES} bytes, without spaces or slashes");
     Err(FormatError::malformed("token name", reason))
+}
+
+/// As [`validate_token_name`], for the part of an issued token's name after its issuer's. A revocation cannot tell
+/// whether such a token exists, so it would take a glob for a name.
+pub fn validate_issued_name(name: &str) -> Result<(), FormatError> {
+    if name.contains(['*', '?']) {
+        let reason = "it has `*` or `?`, and globs are not supported; to end all of an issuer's tokens, revoke the issuer";
+        return Err(FormatError::malformed("token name", reason));
+    }
+    validate_token_name(name)
 }
 
 /// Returns the hash under which the tokens that the issuer `issuer_hash` has named `name` are revoked.
@@ -128,7 +138,7 @@ impl Token {
         let own_name = (self.name.strip_prefix(&issuer.name))
             .and_then(|name| name.strip_prefix(ISSUER_SEPARATOR));
         if self.name.len() > MAX_NAME_BYTES
-            || own_name.is_none_or(|name| validate_token_name(name).is_err())
+            || own_name.is_none_or(|name| validate_issued_name(name).is_err())
         {
             return Some(format!(
                 "a name that is not {}/NAME, or has over {MAX_NAME_BYTES} bytes",

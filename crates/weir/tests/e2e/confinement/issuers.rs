@@ -187,6 +187,7 @@ fn issuing_needs_no_hub_and_stays_within_the_issuer() {
             .try_issue("7", &options)
             .expect_error(1, "invalid_input");
     }
+    fixture.try_issue("*", &[]).expect_error(1, "invalid_input");
     fixture.owner.write_file("leaked", &secret);
     fixture
         .owner
@@ -223,6 +224,11 @@ fn revoking_a_name_ends_its_tokens_and_revoking_the_issuer_ends_all() {
         .cluster
         .run_admin_command(&["token", "revoke", "default/1"])
         .expect_error(1, "not_found");
+
+    fixture
+        .cluster
+        .run_admin_command(&["token", "revoke", "platform/*"])
+        .expect_error(1, "invalid_input");
 
     // A new issuer of the name starts without revocations, also on the leader.
     std::fs::remove_file(fixture.get_issuer_path()).unwrap();

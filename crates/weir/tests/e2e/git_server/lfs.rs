@@ -69,6 +69,20 @@ fn external_tools_an_acknowledged_upload_needs_nothing_of_its_server() {
     assert_eq!(download.expect_success(), CONTENT);
 }
 
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_a_token_that_is_confined_to_branches_uploads() {
+    let (cluster, _agent, server, _) = start_repository(2);
+    let person = Person::clone_from(
+        &cluster,
+        &server,
+        "confined",
+        [&["--branch", "agent/*"], &[]],
+    );
+    upload_object(&server, &person.token);
+    assert!(is_downloadable(&server, &person.token));
+}
+
 /// Restarts `server` with the mirror of an earlier release, which has the only copy of an upload, and a damaged one.
 fn restart_with_old_upload(server: &mut Server) {
     server.kill_process();
