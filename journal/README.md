@@ -107,6 +107,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [rebuilds](design/rebuilds.md) | Rebuilding and restoring a hub |
 | [reclone](design/reclone.md) | Freeing a leaf's disk without eviction |
 | [sandbox-boundary](design/sandbox-boundary.md) | Two views of a sandbox's tree, threads that the kernel confines, and a budget for reading its `.git` |
+| [confined-tokens](design/confined-tokens.md) | Limits to branches and paths, and tokens that an issuer signs offline |
 | [tree-identities](design/tree-identities.md) | An outbox and connections for each tree's token |
 | [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
 | [renames](design/renames.md) | Choosing among renames |
