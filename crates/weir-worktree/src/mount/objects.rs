@@ -32,7 +32,7 @@ const OBJECT_OVERHEAD_BYTES: u64 = 1024;
 const ACCESS_TIME_RESOLUTION_SECONDS: i64 = 30;
 const PAGE_BYTES: u64 = 4096;
 /// The one file that is no object. Only servers use it.
-const COMMAND_END_TIME_NAME: &str = "command-end-time";
+const TIMES_NAME: &str = "times";
 
 pub(super) struct ObjectDirectory {
     directory: OwnedFd,
@@ -141,30 +141,40 @@ impl ObjectDirectory {
     }
 }
 
+/// What a leaf's servers tell each other, as monotonic times.
+#[derive(Default)]
+#[repr(C)]
+pub(super) struct SharedTimes {
+    /// Until then a command in some tree is taken to run.
+    pub command_end_time: AtomicU64,
+    /// That of the search for which later ones wait, until `search_lease_end_time`.
+    pub search_start_time: AtomicU64,
+    pub search_lease_end_time: AtomicU64,
+}
+
 /// A server's view of an [`ObjectDirectory`].
 pub(super) struct SharedObjects {
     directory: OwnedFd,
     /// The same on a read-only mount. Linux can make that since 6.15.
     read_only_directory: Option<OwnedFd>,
     pipe: OwnedFd,
-    command_end_time: Option<MmapRaw>,
+    times: Option<MmapRaw>,
 }
 
 impl SharedObjects {
     pub(super) fn new([directory, pipe]: [OwnedFd; 2]) -> Self {
         Self {
             read_only_directory: clone_read_only(directory.as_fd()).ok(),
-            command_end_time: map_command_end_time(&directory).ok(),
+            times: map_times(&directory).ok(),
             directory,
             pipe,
         }
     }
 
-    /// Returns the monotonic time until which a command in any tree of the leaf is taken to run.
-    pub(super) fn get_command_end_time(&self) -> Option<&AtomicU64> {
-        let pointer = self.command_end_time.as_ref()?.as_mut_ptr();
+    pub(super) fn get_times(&self) -> Option<&SharedTimes> {
+        let pointer = self.times.as_ref()?.as_mut_ptr();
         // SAFETY: the mapping is aligned and lives as long as `self`. Every process accesses it atomically.
-        Some(unsafe { AtomicU64::from_ptr(pointer.cast()) })
+        Some(unsafe { &*pointer.cast() })
     }
 
     /// Whether the directory's owner has ended. Its objects stay valid, and nothing adds or evicts any.
@@ -211,17 +221,17 @@ impl SharedObjects {
     }
 }
 
-fn map_command_end_time(directory: &OwnedFd) -> io::Result<MmapRaw> {
+fn map_times(directory: &OwnedFd) -> io::Result<MmapRaw> {
     let (flags, mode) = (
         OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC,
         Mode::RUSR | Mode::WUSR,
     );
-    let file = rustix::fs::openat(directory, COMMAND_END_TIME_NAME, flags, mode)?;
+    let file = rustix::fs::openat(directory, TIMES_NAME, flags, mode)?;
     rustix::fs::fallocate(
         &file,
         FallocateFlags::empty(),
         0,
-        size_of::<AtomicU64>() as u64,
+        size_of::<SharedTimes>() as u64,
     )?;
     MmapRaw::map_raw(&file)
 }

@@ -345,7 +345,7 @@ impl Filesystem for RequestHandler {
         };
         self.run_job(request, move |shared, requester| {
             let mut delay = Some(delay);
-            while let Some(duration) = delay {
+            while let Some(duration) = delay.filter(|_| !requester.is_being_killed()) {
                 std::thread::sleep(duration);
                 delay = shared.throttle.reserve_delay(&shared.volume, requester);
             }

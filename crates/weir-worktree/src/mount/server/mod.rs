@@ -13,6 +13,7 @@
 //! | `staging` | The mount while it is being assembled |
 
 mod access;
+mod admission;
 mod backing;
 mod base;
 mod control;

@@ -1,37 +1,66 @@
 //! Recognizes the threads that search the tree, and decodes the files of a directory ahead of them in one request.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use weir_format::{Id, Kind};
 
 use super::nodes::{Content, NodeId, NodeTable};
 use super::requester::Requester;
+use crate::mount::protocol::read_monotonic_time;
 
 /// A thread searches once it has opened this many uncached stored files for reading, without a pause or an edit.
 pub(crate) const MIN_SEARCH_OPEN_COUNT: u32 = 64;
+/// A compiler opens fewer headers than this.
+const MIN_THROTTLED_OPEN_COUNT: u32 = 1024;
 const MAX_SEARCH_PAUSE: Duration = Duration::from_secs(if cfg!(test) { 60 } else { 1 });
 const MAX_FILES_PER_BATCH: usize = 64;
 
-/// For each thread, the count of such opens and the time of the last.
+/// One thread's run of such opens, with the monotonic times of the first and the last.
+#[derive(Clone, Copy)]
+pub(super) struct Search {
+    open_count: u32,
+    pub start_time: u64,
+    last_time: u64,
+}
+
+impl Search {
+    fn has_ended(&self, now: u64) -> bool {
+        Duration::from_nanos(now - self.last_time) > MAX_SEARCH_PAUSE
+    }
+}
+
+/// By thread id.
 #[derive(Default)]
-pub(super) struct Searches(HashMap<u32, (u32, Instant)>);
+pub(super) struct Searches(HashMap<u32, Search>);
 
 impl Searches {
     /// Counts an open, and returns whether it is part of a search.
     pub(super) fn record_read(&mut self, requester: Requester) -> bool {
-        let now = Instant::now();
-        let (count, last_time) = self.0.entry(requester.0).or_insert((0, now));
-        if now - std::mem::replace(last_time, now) > MAX_SEARCH_PAUSE {
-            *count = 0;
+        let now = read_monotonic_time();
+        let new_search = Search {
+            open_count: 0,
+            start_time: now,
+            last_time: now,
+        };
+        let search = self.0.entry(requester.0).or_insert(new_search);
+        if search.has_ended(now) {
+            *search = new_search;
         }
-        *count = count.saturating_add(1);
-        *count > MIN_SEARCH_OPEN_COUNT && requester.is_known()
+        (search.open_count, search.last_time) = (search.open_count.saturating_add(1), now);
+        search.open_count > MIN_SEARCH_OPEN_COUNT && requester.is_known()
     }
 
-    pub(super) fn count_opens(&self, requester: Requester) -> u32 {
-        let search = self.0.get(&requester.0).filter(|_| requester.is_known());
-        search.map_or(0, |&(count, _)| count)
+    /// Returns the search that an `open` by `requester` continues, if that may be delayed. A delay does not end it.
+    pub(super) fn continue_search(&mut self, requester: Requester) -> Option<Search> {
+        let now = read_monotonic_time();
+        let search = self.0.get_mut(&requester.0);
+        let search = search.filter(|search| requester.is_known() && !search.has_ended(now))?;
+        if search.open_count >= MIN_THROTTLED_OPEN_COUNT {
+            search.last_time = now;
+            return Some(*search);
+        }
+        None
     }
 
     pub(super) fn record_edit(&mut self, requester: Requester) {
@@ -39,8 +68,8 @@ impl Searches {
     }
 
     pub(super) fn remove_ended(&mut self) {
-        self.0
-            .retain(|_, (_, last_time)| last_time.elapsed() <= MAX_SEARCH_PAUSE);
+        let now = read_monotonic_time();
+        self.0.retain(|_, search| !search.has_ended(now));
     }
 }
 

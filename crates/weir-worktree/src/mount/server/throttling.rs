@@ -1,4 +1,5 @@
-//! Delays a search while another tree of the leaf runs a command (journal/design/search-scheduling.md).
+//! Delays a search while another tree of the leaf runs a command or an [earlier search](super::admission)
+//! (journal/design/search-scheduling.md).
 //!
 //! A search takes every core for seconds, and a handoff needs them for milliseconds. No thread priority can express that,
 //! since the search is the user's process, perhaps in a cgroup of its own. But it waits for each `open`.
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::admission::SearchAdmission;
 use super::requester::Requester;
 use super::scheduling::list_scarce_cores;
 use super::store_client::StoreClient;
@@ -16,8 +18,6 @@ use crate::mount::protocol::read_monotonic_time;
 
 /// A command is taken to run for this long after each of its requests. That includes the `git status` after a checkout.
 const COMMAND_NANOSECONDS: u64 = 40_000_000;
-/// A compiler opens fewer headers than this.
-const MIN_THROTTLED_OPEN_COUNT: u32 = 1024;
 /// Searches are delayed for at most one part in this many of the time, beyond [`MAX_BURST_NANOSECONDS`].
 const DELAY_DIVISOR: u64 = 3;
 const MAX_BURST_NANOSECONDS: u64 = 300_000_000;
@@ -29,6 +29,7 @@ pub(super) struct SearchThrottle {
     /// That of the last command in this tree, which may be the one that searches.
     command_end_time: AtomicU64,
     budget: Mutex<DelayBudget>,
+    admission: Mutex<SearchAdmission>,
 }
 
 impl SearchThrottle {
@@ -36,21 +37,32 @@ impl SearchThrottle {
         let end_time = read_monotonic_time() + COMMAND_NANOSECONDS;
         self.command_end_time.store(end_time, Ordering::Relaxed);
         if let Some(objects) = store.get_objects()
-            && let Some(shared_time) = objects.get_command_end_time()
+            && let Some(times) = objects.get_times()
         {
-            shared_time.fetch_max(end_time, Ordering::Relaxed);
+            times
+                .command_end_time
+                .fetch_max(end_time, Ordering::Relaxed);
         }
     }
 
     /// Returns how long an `open` by `requester` must sleep before it asks again, if at all.
     pub(super) fn reserve_delay(&self, volume: &Volume, requester: Requester) -> Option<Duration> {
-        let objects = volume.store.get_objects()?;
-        let end_time = objects.get_command_end_time()?.load(Ordering::Relaxed);
+        let search = volume.state.lock().searches.continue_search(requester)?;
+        let objects = volume.store.get_objects();
+        let times = objects.as_ref()?.get_times()?;
         let now = read_monotonic_time();
-        if end_time <= now
-            || self.command_end_time.load(Ordering::Relaxed) > now
-            || volume.state.lock().searches.count_opens(requester) < MIN_THROTTLED_OPEN_COUNT
+        if self.command_end_time.load(Ordering::Relaxed) > now {
+            return None;
+        }
+        if !self
+            .admission
+            .lock()
+            .admit_open(times, search.start_time, now)
         {
+            return list_scarce_cores().map(|_| Duration::from_nanos(MAX_SLEEP_NANOSECONDS));
+        }
+        let end_time = times.command_end_time.load(Ordering::Relaxed);
+        if end_time <= now {
             return None;
         }
         list_scarce_cores()?;
