@@ -126,6 +126,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [scoped-fetches](design/scoped-fetches.md) | What a scoped leaf fetches, and from whom |
 | [scoped-leaves](design/scoped-leaves.md) | Syncing part of a repository |
 | [scrub-rate](design/scrub-rate.md) | The scrub's rate |
+| [search-scheduling](design/search-scheduling.md) | Searches of mounted trees, and who gets the cores |
 | [shared-content](design/shared-content.md) | One copy of the content for a leaf's mounted trees |
 | [showing-tips](design/showing-tips.md) | When a committed tip may be shown |
 | [simulator](design/simulator.md) | The simulator |

@@ -46,3 +46,20 @@ The changes were not measured one by one, and the checkout also lost two checks 
 - Removing a plain tree takes 200 ms, and still walks it to look for nested trees.
 - After a daemon's start, each tree's first command still lists all its files once, in about 200 ms.
 - With `.git`, an idle tree took 11 MB of memory in one run on a busy machine, and 42 MB while git's index was still filled by `lstat`. Its disk was 19 MB in that earlier run, and 33 MB in the later one, whose trees were 44,000 files away from `main`. I did not examine why.
+
+## A faster update
+
+A profile of a checkout of 44,000 cached files had 120 ms in the daemon, 60 for the request, 180 for the transaction on one core, and then 115 of notifications on two. Each row is `tree_files` of four alternated runs on two cores of a busy machine.
+
+| Change | Without | With |
+|---|---|---|
+| **Expire entries while the transaction runs.** Lookups wait for its lock, so only directories with an answer in flight must wait for its end | 500 to 561 ms | 380 to 489 |
+| **A listing does not count as a revalidation** | 380 to 489 | 213 to 258 |
+
+I was wrong above: in Linux 7.3 each notification drops its directory's listing, so a search after a checkout of 4,800 files listed 3,160 directories again. The next checkout then invalidated their entries, and freed the inodes itself.
+For 4,800 files the first change is within the noise.
+
+A merge applied its changes to the index one by one, which decoded each directory from the manifest's layers: 16 ms at p50 and 533 at p99 in the full-size fleet. It now moves the index to the stored manifest, as a checkout does.
+An eviction of objects held the lock that every first read needs while it examined all of them. It now runs ahead, without that lock. Neither change was timed alone.
+
+An idle tree near `main` takes 12.5 MB of disk: 7.1 for git's index, 2.8 for its trees and 1.2 for the hook's state. One that is 44,000 files away took 27 MB, with a new base of 9.6 MB, which later trees share, and a pack of 7.6 MB.

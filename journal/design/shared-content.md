@@ -83,4 +83,4 @@ In a profile, wakeups and context switches took 25% of the two cores, and 15% wa
 | 3 | 2.0 to 2.1 |
 | **4** | 1.8 to 2.1 |
 
-I expected fewer threads to save wakeups. Not tried: polling only during a search, which gave the prototype 25%, FUSE over io_uring, which this kernel has switched off, and keeping the registrations between searches.
+I expected fewer threads to save wakeups. They do once they [preempt nobody](search-scheduling.md).
