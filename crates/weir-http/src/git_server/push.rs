@@ -137,7 +137,20 @@ fn land_commit(
     let bridge = server.leaf.get_bridge();
     let sink = HubSink::new(session, &*server.leaf, None);
     let mut pending_reason = String::new();
-    for &source in sources {
+    let token = session.find_confined_token();
+    let is_own = |&id: &Id| match (&token, bridge.history.read_manifest(id)) {
+        (Some(token), Ok(manifest)) => token
+            .authorize(Action::LandSource(&manifest.header().branch))
+            .is_ok(),
+        _ => true,
+    };
+    // A confined token lands another's commit through its own branch, if that points at it.
+    let has_own_source = token.is_some() && sources.iter().any(is_own);
+    for source in sources
+        .iter()
+        .copied()
+        .filter(|id| !has_own_source || is_own(id))
+    {
         let request = LandingRequest {
             source,
             branch: branch.to_owned(),
@@ -199,7 +212,6 @@ fn land_commit(
         }
     }
     // A confined token's commit stays on its own branch.
-    let token = session.find_confined_token();
     if token.is_none_or(|token| token.authorize(Action::Commit(branch)).is_ok()) {
         bridge
             .open_fork(branch, sources, &sink)

@@ -12,6 +12,7 @@ use weir_format::{Artifact, Entry, Id, Lane, Manifest, ManifestHeader, Record};
 use weir_node::{ClientConfig, WireClient};
 use weir_protocol::Message;
 
+use crate::git_server::{Person, Server};
 use crate::http::{Api, build_manifest, hash_blob};
 use crate::support::hubs::block_on;
 use crate::support::{
@@ -240,6 +241,28 @@ fn a_leaf_without_hubs_refuses_other_branches_before_storing_and_later_pushes_al
     fixture.cluster.restart();
     agent.run_json(&["push"]);
     fixture.owner.run_json(&["wait", &merge_id]);
+}
+
+#[test]
+fn a_git_client_lands_the_commit_of_another_once_its_own_branch_points_at_it() {
+    let fixture = Fixture::start(&[]);
+    fixture.owner.write_file("docs/other", "text");
+    fixture
+        .owner
+        .run_json(&["commit", "-m", "Other", "--branch", "other", "--push"]);
+    let server = Server::start(&fixture.cluster, "server");
+    let secret = fixture.issue_token("agent", &["--branch", "agent/*", "--path", "docs"]);
+    let person = Person::clone_with_secret(&fixture.cluster, &server, "agent", &secret, &[]);
+    assert_ne!(
+        person
+            .try_git(&["push", "origin", "origin/other:main"])
+            .exit_status,
+        Some(0)
+    );
+    person.run_git(&["push", "origin", "origin/other:refs/heads/agent/task"]);
+    person.run_git(&["push", "origin", "origin/other:main"]);
+    person.run_git(&["pull"]);
+    assert!(person.directory.join("docs/other").exists());
 }
 
 #[test]
