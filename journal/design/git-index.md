@@ -14,8 +14,8 @@ No tree has a cache in memory. The previous index file and the previous commit's
 | What has git staged? | The index's `TREE` extension has an id for each directory without a staged change. If the root's is the commit's, only the entries' flags are read |
 | The new trees | Each is a byte-level edit of the previous commit's tree object, read back from the pack |
 | The new index | The same comparison, against the new tree, gives the entries to replace. The others, and their part of `TREE`, are copied as bytes |
-| Stat data | Kept, unless the scan reports the file, which zeroes it, or weir has rewritten the file. New entries take the mount server's attributes, or one `fstatat` |
-| Writing | One thread hashes the entries and one writes them, while the third builds the extensions and syncs the record and the refs |
+| Stat data | Kept, unless the scan reports the file, which zeroes it, or weir has rewritten the file. New entries take the mount server's attributes, or one `fstatat`, while the trees are written |
+| Writing | One thread builds the index and another hashes it, while a third finishes the pack and syncs the record and the refs |
 
 A version 4, split or sparse index is converted through gitoxide, and has no cached trees afterwards. So is one that a pending merge has staged. Such an update reads every tree, and no file.
 
@@ -32,7 +32,7 @@ The first five rows are from a prototype in C, on two cores of a busy machine. I
 | `TREE` and `IEOT` | `git status` takes 40 ms with all extensions, 62 without the first and 45 without the second | Both |
 | Keeping each tree's bytes and nodes in the daemon | 15 MB a tree, and git's rewrites must still be read and compared. Not built | Read the file: 1.7 ms |
 | Trees from the index's entries | It spares reading the packs, but a damaged index would become a commit. Not built | From the packs |
-| Creating `index.lock` | A killed weir would leave it behind. Once the placeholder is in place, no later holder can write, since the checksum differs | Wait until it is absent |
+| Creating `index.lock` | A killed weir would leave it behind. Once the placeholder is in place, no later holder can write, since the checksum differs | [Wait until it is absent](git-faults.md#indexlock) |
 | Syncing the index | git does not either | A handle verifies its first index, and replaces a damaged one |
 | The checkout's own `fstat` in a plain tree | The scan after a checkout examines those files anyway. Not built | One more `fstatat` |
 
@@ -57,28 +57,51 @@ runs it when it is dropped: with a pass over all trees at the end of each comman
 
 Four tests of scoped leaves needed `--no-git`, since a `.git` fetches the task's commits and the newest tag, which an unread one never did.
 
-## Results, and what remains
+## Where a large update's time went
 
-docs/performance/git-directory.md has the figures: a `.git` adds about 20 ms to a checkout of 10 files, about 90 to one of 4,800, and 350 to 580 to a new mounted tree. The targets are 15, 25 and 100.
-The runs of 0.5.0 beside them failed on an option that it lacks, so its 500 ms is the earlier measurement.
+The first version took 67 to 215 ms for 10 files and 724 to 1,287 for 4,800, on a busy machine, with the old packs and without the hook. With shared packs and the hook, on a quiet one, it took 16 to 28 and 72 to 116.
+On 231 machines it was then three quarters of a handoff without `git status`, nearly all of it CPU.
 
-| Build, on a busy machine | The stage `git`, 10 files | 4,800 files |
+These are ms between timestamps in the update, for a mounted checkout of 4,800 of 60,000 small files. Each is the range of three checkouts, on two pinned cores of a busy machine, in a build without LTO.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| The manifests' difference | 6 to 9 | None | The checkout passes on its own. It was not timed alone |
+| Editing trees | 17 to 28 | 16 to 17 | Unchanged entries are copied as byte ranges |
+| Packing trees | 7 to 12 | 5 to 6 | The edit lists the new trees, so none is parsed again |
+| Stat data | 34 to 45 | 27 to 33, of which 4 to 9 after the trees | Its paths come from the difference and not from the index, so it runs on the second core. No path is looked up in the manifest again |
+| Comparing with the index | 9 to 12 | 8 to 12 | An equal entry's path is not copied. No gain |
+| Splicing | 9 to 10 | 5 to 8 | One search for each path. Since then the comparison gives its position; that was not timed alone |
+| Finishing the pack, and three fsyncs | 9 to 11 | Beside the index | |
+| Freeing the old index's pages | 1.4 to 3.9 | 1.0 to 1.6 | The last `close` is on a thread |
+
+docs/performance/git-directory.md has the totals.
+
+**The guess was that writing the index is a copy of 2 ms.** After the threads were in place, it took up to 30, in the kernel's clearing of pages. One long write gets huge pages of the page cache,
+which the host of a virtual machine has taken back if they were free for 2 s. Seven writes of 7 MB in each way:
+
+| Write size | ms |
+|---|---|
+| 7 MB | 3.4 to 24.3, with a median of 15 |
+| **256 kB** | 2.9 to 4.3 |
+| 64 kB; 16 kB | 3.9 to 4.5; 4.9 to 6.3 |
+| Over an existing file | 1.0 to 1.7, after the first. Rejected: after a power loss the file could be a valid index of the old position |
+
+## A history whose cut moved
+
+With 16 trees that each commit on `main` and merge another's head in every round, the stage `git` of a merge grew from 7 ms to 140 by round 14. The guess was a slow graph search. But the limit of 100 commits moved with each
+commit, and every id depends on the commits at the cut. So each update wrote 100 commits again, linked each to its earlier copies, and compared every pair of new boundaries. A task of over 1,000 commits did the same.
+
+Now a manifest that has a whole commit keeps its parents, an old cut stays, and the limit counts only new manifests, until the history has grown by 1,000. That, and reading the tree's saved state once and not for each commit, gave 13 ms
+in round 14 and 22 in round 24, with 770 commits. What still grows is the walk of the history and the record, at about 20 µs for each commit, which the cut bounds.
+
+## What remains
+
+| Cost | ms | What stands in the way |
 |---|---|---|
-| The splice alone, with the old packs and without the hook | 67 to 215 | 724 to 1,287 |
-| All changes, on a quiet machine | 16 to 28 | 72 to 116 |
-
-A profile of large mounted checkouts, at a load average of 130 and before the buffers were reused, had these shares of the update's 156 ms of CPU:
-
-| Part | ms | Next step |
-|---|---|---|
-| Editing trees, of which reading 9 and hashing 6 | 35 | Split the root's subdirectories between two threads, and keep the leaf's recent trees in memory |
-| Splicing, of which searching 7 | 32 | Take the positions from the comparison, and splice in place |
-| Loading the index | 24 | |
-| The gap commit's trees | 14 | It is large only where one landing is |
-| Comparing | 14 | It parses each new tree again, as does packing |
-| Packing trees | 15 | Beside the index's hash |
-
-**Updating in every command costs most where agents merge each other.** With 16 trees that each commit and merge another's head in every round, the stage `git` of a merge grew from 9 ms to 220 ms by round 15 (one run).
-0.5.0, in whose trees git had not run, took 24 s for 24 rounds; now 15 rounds take 45 s. The growth has not been profiled.
+| Every update: hashing 5.6, writing 3.7, reading and copying 2.7, the untracked cache | About 15 of CPU | The index is one file of 7 MB. libgit2 and dulwich read no split index, and verify the checksum |
+| 4,800 files: 3,000 trees, each read, hashed, packed and compared | About 35 | A leaf's trees check out different fork points, so they have few new trees in common. Packing the trees of `main`'s tips in the background would take them off the handoff, but costs more CPU in all |
+| 4,800 files: stat data | About 28 | The mount's server asks the daemon for each new file's length, and that reads the store |
+| A new tree: 60,000 stat data 95, the difference from the empty tree 29, comparing and splicing 38 | About 200 | Stat data is each tree's own, so a template index could replace only the second and the third. Shared tree objects would save 29 ms of CPU beside the stat data. Neither was built |
 
 **A wrong guess** was that a ctime before the scan proves that the path still has the scanned file. A rename in between can leave the ctime as it is, and git then missed the edit. A tester (a model) found and fixed that.

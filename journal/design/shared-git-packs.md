@@ -26,6 +26,9 @@ The `.keep` file of each pack maps weir's ids to git's, so the directory is the 
 A model of 8 hours at 40 blobs a second with 13 trees gave 0.54 MB/s of writes, 11 packs and a peak of 630 MB, without the replaced blobs. The unit test replaces every file 58 times, as a day does, and
 bounds the directory at three times one tree. An idle tree pins its packs until its next two moves.
 
+A run of `fleet local` with 3,000 files and 1,962 landings had two rebuilds. The leaf's directory moved between 1.2 and 2.4 times the first pack's 8.1 MB. With the packs of its 13 trees, each inode counted once, it stayed
+between 37 and 60 MB after the first 90 s. No real trees have run through a day's 720,000 landings.
+
 ## Pruning, and a wrong guess
 
 Marking and copying the objects in use takes time for the whole tree, so it left the update, which now only drops commits from the record. The first version also deleted the old packs in the background, if git's refs and index
