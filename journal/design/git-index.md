@@ -75,7 +75,14 @@ These are ms between timestamps in the update, for a mounted checkout of 4,800 o
 | Finishing the pack, and three fsyncs | 9 to 11 | Beside the index | |
 | Freeing the old index's pages | 1.4 to 3.9 | 1.0 to 1.6 | The last `close` is on a thread |
 
-docs/performance/git-directory.md has the totals.
+Together, in three alternating runs of the benchmark in docs/performance/git-directory.md on a quiet machine, from `5d4782e7` to `6df65f90`. Other changes to mounted trees are in between too.
+
+| Least and greatest sample, ms | Before | After |
+|---|---|---|
+| The stage `git`, 4,800 files: mounted; plain | 71 to 100; 76 to 113 | 39 to 70; 71 to 92 |
+| The stage `git`, 10 files: mounted; plain | 16 to 33; 15 to 36 | 13 to 18; 15 to 24 |
+| A later mounted tree | 446 to 684 | 366 to 509 |
+| 15 rounds of the merges below, in seconds | 36 to 40 | 12 to 13 |
 
 **The guess was that writing the index is a copy of 2 ms.** After the threads were in place, it took up to 30, in the kernel's clearing of pages. One long write gets huge pages of the page cache,
 which the host of a virtual machine has taken back if they were free for 2 s. Seven writes of 7 MB in each way:
