@@ -226,11 +226,14 @@ fn the_last_subscriber_gets_only_the_newest_verified_blob_at_each_path() {
     for subscription in [later, earlier] {
         verify_chain(store, &[&records[1], &records[0]]);
         verify_chain(store, &[&records[2], &records[1], &records[0]]);
-        let mut wrong_records = records.clone();
-        wrong_records[2].payload = wrong_records[1].payload.clone();
-        let result = store.verify_fetched(encode_records(&wrong_records), Vec::new());
-        assert!(result.is_err());
-        assert_eq!(subscription.receive_blobs(Duration::ZERO), None);
+        // In the second case the selected blob is valid, and its reply is not.
+        for (index, source_index) in [(2, 1), (1, 2)] {
+            let mut wrong_records = records.clone();
+            wrong_records[index].payload = records[source_index].payload.clone();
+            let result = store.verify_fetched(encode_records(&wrong_records), Vec::new());
+            assert!(result.is_err());
+            assert_eq!(subscription.receive_blobs(Duration::ZERO), None);
+        }
         assert_eq!(verify_fetched(store, &records).artifacts(), []);
         let blobs = subscription.receive_blobs(Duration::ZERO).unwrap();
         let blobs = Vec::from_iter(blobs.iter().map(|blob| (&blob.record, &blob.content)));
@@ -259,7 +262,11 @@ fn fetches_continue_after_the_subscribers_end_or_its_send_timeout() {
     });
     let subscription = subscribe(Duration::from_millis(1));
     fetch_blobs();
-    assert_eq!(subscription.receive_blobs(Duration::ZERO).unwrap().len(), 8);
+    let queued_blobs = subscription.receive_blobs(Duration::ZERO).unwrap();
+    assert_eq!(
+        Vec::from_iter(queued_blobs.iter().map(|blob| blob.content.to_vec())),
+        Vec::from_iter((0..8).map(|index| format!("blob {index}").into_bytes()))
+    );
 }
 
 #[test]
