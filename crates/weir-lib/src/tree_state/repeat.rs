@@ -54,12 +54,11 @@ pub(crate) fn classify_repeat(
     let history = session.leaf.queries.history();
     let current = history.read_manifest(current_id)?;
     let header = current.header();
-    let is_input = |id: &Id| attempt.target_ids.contains(id) || attempt.start_id == Some(*id);
     // A process may be killed between its commit and the record of that commit's id.
-    let is_unrecorded_result = header.time_microseconds == attempt.time_microseconds
-        || command.is_merge
-            && (is_input(&current_id)
-                || !header.parents.is_empty() && header.parents.iter().all(is_input));
+    let is_unrecorded_result = attempt.result_id.is_none()
+        && (header.time_microseconds == attempt.time_microseconds
+            || command.is_merge
+                && is_merge_result(&attempt, current_id, &header.parents, session, context)?);
     let result_id = attempt
         .result_id
         .or(is_unrecorded_result.then_some(current_id));
@@ -122,6 +121,32 @@ pub(crate) fn run_with_first_target<T>(
     };
     record.run_attempt(&[id], session, context, |_| Ok(()))?;
     send_request(id).or_else(|error| record.end_attempt(error))
+}
+
+/// Returns whether the merge `attempt` can have ended at `id`, which has `parent_ids`. An attempt that failed before it
+/// merged also leaves a record, and a later `commit` or `checkout` is not its result.
+fn is_merge_result(
+    attempt: &Attempt,
+    id: Id,
+    parent_ids: &[Id],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    let input_ids = [&attempt.target_ids, attempt.start_id.as_slice()].concat();
+    let has_merged_parents = parent_ids.iter().all(|id| input_ids.contains(id))
+        && parent_ids.iter().any(|&id| Some(id) != attempt.start_id);
+    if !has_merged_parents && !input_ids.contains(&id) {
+        return Ok(false);
+    }
+    for input_id in input_ids {
+        let is_contained = input_id == id
+            || parent_ids.contains(&input_id)
+            || is_ancestor(input_id, id, session, context)?;
+        if !is_contained {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Returns whether `current_id` descends from `id`, which `attempt` has committed, and differs from it in a file that

@@ -614,6 +614,34 @@ fn merge_after_another_merge_does_not_return_an_earlier_commit() {
     assert_eq!(alice.read_file("second"), "second");
 }
 
+#[test]
+fn merge_that_timed_out_is_not_completed_by_a_later_commit_or_checkout() {
+    let cluster = Cluster::start(2);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.clone_agent(name, &[]));
+    let root_id = commit_file(&bob, "root", "root");
+    let [first_id, second_id] = ["first", "second"].map(|name| {
+        bob.run_json(&["checkout", &root_id, "--new-branch", name]);
+        commit_file(&bob, name, name)
+    });
+    alice.run_json(&["wait", &second_id]);
+    let merge = ["merge", &first_id, &second_id];
+    let lock_path = alice.directory.join(".git/index.lock");
+    for (branch, arguments) in [
+        ("committed", &["commit", "-m", "Edit"][..]),
+        ("moved", &["checkout", &first_id, "--force"]),
+    ] {
+        alice.run_json(&["checkout", &root_id, "--new-branch", branch]);
+        fs::write(&lock_path, "").unwrap();
+        let outcome = alice.try_json(&[&merge[..], &["--timeout", "1"]].concat());
+        outcome.expect_error(4, "timeout");
+        fs::remove_file(&lock_path).unwrap();
+        alice.write_file("root", "edited");
+        alice.run_json(arguments);
+        alice.run_json(&merge);
+        assert!(alice.directory.join("second").exists(), "{branch}");
+    }
+}
+
 /// Runs `land`, and `start_next_task` while that waits for the hubs. Returns the exit status of `land`.
 fn land_slowly(cluster: &Cluster, agent: &Agent, start_next_task: impl FnOnce()) -> Option<i32> {
     let hub_names = ["hub-1", "hub-2"];
