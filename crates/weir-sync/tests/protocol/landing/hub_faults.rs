@@ -1,5 +1,6 @@
 //! Handoffs and landings of shared leaves in the seconds after one hub fails.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use weir_format::Id;
@@ -20,7 +21,8 @@ enum Fault {
     Pause,
     CutOffFromHubs,
     CutOffFromAll,
-    PacketLoss,
+    /// The probability that the hub loses a packet.
+    PacketLoss(f64),
 }
 
 /// What an agent waits for.
@@ -181,16 +183,18 @@ impl Fleet {
                 cluster.isolate(hub, &names)
             }
             Fault::CutOffFromAll => cluster.isolate(hub, &names),
-            Fault::PacketLoss => cluster.network.get_node(hub).loss_probability = 0.05,
+            Fault::PacketLoss(probability) => {
+                cluster.network.get_node(hub).loss_probability = probability
+            }
         }
     }
 }
 
 /// Injects `fault` at the hub of a leaf that has its dials, and of one that has none, and at the leader.
-fn check_fault(fault: Fault) {
-    let seed_count = std::env::var("WEIR_TEST_SEED_COUNT").map_or(1, |text| text.parse().unwrap());
+/// Describes each run in which an operation took longer than `max_latency`.
+fn find_slow_runs(fault: Fault, seeds: Range<u32>, max_latency: Duration) -> Vec<String> {
     let mut failures = Vec::new();
-    for seed in 0..seed_count {
+    for seed in seeds {
         for (uses_leader, throttled_step_count) in
             [(true, 0), (false, 0), (true, 1500), (false, 1500)]
         {
@@ -212,11 +216,18 @@ fn check_fault(fault: Fault) {
                  {throttled_step_count} throttled steps): {latency:?} for a {description}"
             );
             println!("{summary}");
-            if *latency > seconds(0.9) || fleet.landing_count < fleet.agents.len() {
+            assert!(fleet.landing_count >= fleet.agents.len(), "{summary}");
+            if *latency > max_latency {
                 failures.push(summary);
             }
         }
     }
+    failures
+}
+
+fn check_fault(fault: Fault) {
+    let seed_count = std::env::var("WEIR_TEST_SEED_COUNT").map_or(1, |text| text.parse().unwrap());
+    let failures = find_slow_runs(fault, 0..seed_count, seconds(0.9));
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
@@ -242,5 +253,17 @@ fn an_unreachable_hub_delays_nothing_for_a_second() {
 
 #[test]
 fn a_lossy_hub_delays_nothing_for_a_second() {
-    check_fault(Fault::PacketLoss);
+    check_fault(Fault::PacketLoss(0.05));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lossy hub delays a request for over a second")]
+fn a_lossy_hub_meets_the_target_with_other_seeds_and_more_loss() {
+    let failures = [(0.05, 5..6), (0.2, 0..1)].map(|(probability, seeds)| {
+        find_slow_runs(Fault::PacketLoss(probability), seeds, seconds(1.0))
+    });
+    assert!(
+        failures.iter().all(Vec::is_empty),
+        "known issue: a lossy hub delays a request for over a second: {failures:#?}"
+    );
 }
