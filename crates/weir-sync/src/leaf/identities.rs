@@ -255,7 +255,7 @@ impl Identities {
                 hubs.set_state(id, progress.state, progress.is_lagging);
                 return None;
             }
-            // The leaf's own connection brings these too.
+            // The leaf's own connection brings these too, and `advance_identity` copies the result.
             Message::HubChanges(_) => return None,
             message => match entry.outbox.handle_message(replica, hubs, id, message) {
                 None | Some(Message::Listing { .. }) => {}
@@ -330,17 +330,17 @@ impl Identities {
         }
     }
 
-    /// Sends what the identities have to send. `leaf_hub` is the hub that a new connection tries first.
+    /// Sends what the identities have to send. They use the hubs that `leaf_hubs` knows, and try its current one first.
     pub(super) fn advance(
         &mut self,
         replica: &mut Replica,
         branches: &mut BranchClient,
-        leaf_hub: Option<&str>,
+        leaf_hubs: &HubLinks,
         epoch: Option<u64>,
     ) {
         for identity in std::mem::take(&mut self.active) {
             let last_number = replica.allocate_number();
-            if self.advance_identity(replica, branches, identity, leaf_hub, epoch) {
+            if self.advance_identity(replica, branches, identity, leaf_hubs, epoch) {
                 self.active.insert(identity);
             }
             let new_ids = (
@@ -371,7 +371,7 @@ impl Identities {
         replica: &mut Replica,
         branches: &mut BranchClient,
         identity: Identity,
-        leaf_hub: Option<&str>,
+        leaf_hubs: &HubLinks,
         epoch: Option<u64>,
     ) -> bool {
         let Some(entry) = self.entries.get_mut(&identity) else {
@@ -395,9 +395,11 @@ impl Identities {
         }
         let hubs = entry.hubs.get_or_insert_with(|| {
             let mut options = self.options.clone();
+            let leaf_hub = leaf_hubs.get_current_name();
             options.preferred_hub = leaf_hub.map(str::to_owned).or(options.preferred_hub);
             HubLinks::new(replica, &options)
         });
+        hubs.copy_membership(replica, leaf_hubs);
         let [connection, _] = hubs.get_connections();
         if let Some(id) = connection {
             set_awaited(replica, id, true);

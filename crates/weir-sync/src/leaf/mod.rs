@@ -758,12 +758,8 @@ impl StateMachine for Leaf {
         }
         self.outbox.send_to_hub(&mut self.replica, &self.hubs);
         let epoch = self.get_newest_epoch();
-        self.identities.advance(
-            &mut self.replica,
-            &mut self.branches,
-            self.hubs.get_current_name(),
-            epoch,
-        );
+        self.identities
+            .advance(&mut self.replica, &mut self.branches, &self.hubs, epoch);
         self.advance_pulls();
         self.advance_branches();
 

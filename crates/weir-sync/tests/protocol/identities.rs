@@ -340,3 +340,30 @@ fn all_identities_leave_a_paused_hub_on_one_budget_for_dials() {
         assert!(duration < seconds(0.1), "{duration:?}");
     }
 }
+
+#[test]
+fn a_connected_identity_fails_over_to_hubs_that_were_added_later() {
+    let mut leaf = SharedLeaf::start(Tuning::default());
+    let identity = leaf.add_identity("agent");
+    let first = leaf.commit(identity, "task", &[]);
+    assert_eq!(leaf.push(identity), Ok(()));
+    let cluster = &mut leaf.cluster;
+    for name in ["hub-d", "hub-e"] {
+        let hub = make_address(name);
+        cluster.network.add_node(name);
+        cluster.hubs.push(hub.clone());
+        let addition = AdminChange::AddHub { hub, generation: 1 };
+        apply_change(cluster, "hub-a", &addition);
+        cluster.start_hub(name);
+        cluster.wait_for_state(name, NodeState::Serving);
+    }
+    cluster.run_for(seconds(1.0));
+    let second = leaf.commit(identity, "task", &[first]);
+    for hub in HUBS {
+        leaf.cluster.network.kill(hub);
+    }
+    let request_id = leaf.begin_request(identity, Request::WaitUntilAcknowledged);
+    leaf.cluster.run_for(seconds(20.0));
+    assert!(leaf.cluster.has_reply(LEAF, request_id));
+    assert!(leaf.cluster.is_visible("hub-d", second));
+}

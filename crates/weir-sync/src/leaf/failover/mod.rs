@@ -493,6 +493,14 @@ impl HubLinks {
         is_final
     }
 
+    /// Applies the additions and removals of hubs that `source` has learned.
+    pub(super) fn copy_membership(&mut self, replica: &mut Replica, source: &Self) {
+        if self.membership != source.membership {
+            self.membership = source.membership.clone();
+            self.shuffle_hubs(replica);
+        }
+    }
+
     pub(super) fn apply_hub_changes(&mut self, replica: &mut Replica, changes: Vec<AdminChange>) {
         let previous = self.membership.clone();
         for change in changes {
