@@ -136,8 +136,8 @@ fn requests_by_id_in_a_partitioned_site_wait_for_no_silent_hub() {
     cluster.commit("leaf", "own", &[heads[0]]);
     cluster.push("leaf");
     assert!(cluster.network.now < start_time + seconds(0.2));
-    // Another hub may have newer heads.
-    cluster.run_for(seconds(0.5));
+    // Another hub may have newer heads, and has 0.7 s to answer.
+    cluster.run_for(start_time + seconds(0.69) - cluster.network.now);
     assert!(!cluster.has_reply("leaf", by_name) && !cluster.has_reply("leaf", pull));
     cluster.wait_for_reply("leaf", by_name).unwrap();
     cluster.wait_for_reply("leaf", pull).unwrap();
