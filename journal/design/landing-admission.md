@@ -88,4 +88,7 @@ Twice the load now keeps 97 to 98% of the rate. No run lost its leader, and the 
 
 Both rows wait 2 s after the setup, which the earlier runs did not. By reading, the administrator counts as [a light client](fairness.md) for that long, and the hubs then admit 450 landings a second. That may explain the slow first 2 s of [earlier runs](landing-queue.md#runs-of-a-minute).
 
+The expected failure `overload_does_not_lower_the_rate_of_landings` was deleted in 6f7580bb, since it ran the queue without this rule. The rule holds the benchmark's 24 connections to a backlog of about 384.
+Agents with a connection each never meet it, so their backlog is bounded only by their number. Their tasks then age and conflict as in that test, which no run on real hubs has measured.
+
 **What remains.** A hub reads each delta's chain from its log again, so that it acknowledges no delta on a damaged base. A cache of contents would skip that check. mimalloc gained 19% above, but would also apply to every leaf.
