@@ -182,6 +182,7 @@ impl Operation for ListTagsRequest {
                 break;
             }
         }
+        session.leaf.report_stale_hub("the list of tags", context);
         session.leaf.queries.list_tags()
     }
 }

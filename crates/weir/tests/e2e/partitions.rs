@@ -38,6 +38,10 @@ fn reads_in_a_minority_say_that_they_may_be_outdated() {
         outcome.stderr.contains("task may be outdated on this leaf")
     });
     assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], false);
+    wait_until("a daemon says that its tags may be outdated", || {
+        let stderr = writer.try_json(&["tag"]).stderr;
+        stderr.contains("the list of tags may be outdated on this leaf")
+    });
 }
 
 #[test]
