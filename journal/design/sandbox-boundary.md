@@ -63,7 +63,8 @@ The SIGBUS of a truncated pack needs a race, and was not reproduced.
 | **One reader, which maps nothing, and a budget for each tree** | Chosen |
 
 `input.rs` opens without blocking, accepts only regular files, and charges each allocation that a file determines to the tree's budget of 1 GiB. Text and objects are charged four times, for their parsed form.
-A command's charges are refunded when it ends, and not when it frees memory, so they also bound the time of a walk. All of a tree's commands and its maintenance share the budget, so 32 connections gain nothing.
+A command's charges are refunded when it ends, apart from the steps of a delta chain and the objects of a walk of the history, which keeps only ids.
+Those were first charged too, to bound the time. But with 300 stashes in a directory of 8,000 files, a `git gc` then made every later commit of that tree fail. All of a tree's commands and its maintenance share the budget, so 32 connections gain nothing.
 An idle tree has one counter. Trees without their own token have no budget, since their users can stop the daemon anyway. `clippy.toml` forbids the other ways to read in that crate.
 
 gitoxide opens and maps by path, so three of its readers were replaced: the object database, the loose refs, and the index of version 4 or in two files. That is about 450 lines.
@@ -74,6 +75,6 @@ The cost for the handoff was not isolated. On two cores of a busy machine, a com
 ## What remains
 
 - The rule holds only where a new parser follows it. A process for each tree would not need that.
-- Streaming is not charged, since a real pack can be large. A huge sparse pack costs time, and delays a reclone.
+- Streaming and the length of a walk are not charged, since a real pack can be large. A huge sparse pack costs time, and delays a reclone.
 - The files of the tree itself are not counted: ten million of them take the daemon's memory.
 - A client that does not read its output keeps its command running, which delays `reclone_after` until it exits.

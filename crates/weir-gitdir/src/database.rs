@@ -19,6 +19,7 @@ use crate::error::convert_error;
 use crate::files::Files;
 use crate::input::{
     PARSED_BYTE_COST, add_path, charge_memory, open_regular_file, read_array, read_file,
+    refund_after,
 };
 use crate::pack::{apply_delta, inflate_stream, read_entry};
 
@@ -134,7 +135,10 @@ impl IndexedPack {
                 },
                 _ => {
                     for delta in deltas.iter().rev() {
-                        data = apply_delta(&data, delta)?;
+                        data = refund_after(|| {
+                            charge_memory(data.len() as u64)?;
+                            apply_delta(&data, delta)
+                        })?;
                     }
                     return Ok((header.as_kind().expect("it is no delta"), data));
                 }
@@ -250,11 +254,11 @@ impl ObjectDatabase {
 
     pub(crate) fn read_object(&mut self, id: ObjectId) -> io::Result<Option<(Kind, Vec<u8>)>> {
         let result = self.find_object(id, |location| {
-            let (kind, object) = match location {
+            let (kind, object) = refund_after(|| match location {
                 Location::Loose(path) => read_loose_object(&path),
                 Location::Packed(pack, files, offset) => pack.read_object(&files[1], offset),
-            }?;
-            charge_memory(object.len() as u64 * (PARSED_BYTE_COST - 1))?;
+            })?;
+            charge_memory(object.len() as u64 * PARSED_BYTE_COST)?;
             Ok((kind, object))
         });
         result.map_err(|error| {
@@ -316,6 +320,25 @@ mod tests {
             }
             assert!(!database.contains(HASH_KIND.empty_blob()).unwrap());
         }
+    }
+
+    #[test]
+    fn a_walk_of_many_versions_of_a_wide_tree_is_charged_for_its_ids_and_one_object() {
+        // Each tree has 280 kB, and all have 11 MB.
+        let script = r#"blob=$(git rev-parse HEAD:file); head=$(git rev-parse HEAD)
+            for version in $(seq 40); do
+              tree=$(seq -f "100644 blob $blob	%0250g" $version $((version + 999)) | git mktree)
+              head=$(git commit-tree -p $head -m $version $tree)
+            done
+            git update-ref refs/heads/wide $head; git gc -q"#;
+        let (directory, ids) = create_repository(script);
+        let files = Files::open(&directory.path().join(".git")).unwrap();
+        let record = Default::default();
+        let _scope = crate::ReadBudget::default().enter_scope();
+        charge_memory(weir_format::limits::MAX_SANDBOX_GIT_MEMORY_BYTES - 2_000_000).unwrap();
+        let graph = crate::graph::CommitGraph::open(&files, &record);
+        let (reachable_ids, _) = (graph.find_reachable_ids(ids.clone(), true, |_| false)).unwrap();
+        assert_eq!(reachable_ids.len(), ids.len());
     }
 
     #[test]

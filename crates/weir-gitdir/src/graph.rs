@@ -15,7 +15,7 @@ use crate::HASH_KIND;
 use crate::database::ObjectDatabase;
 use crate::error::convert_error;
 use crate::files::Files;
-use crate::input::charge_memory;
+use crate::input::{PARSED_BYTE_COST, charge_memory, refund_after};
 use crate::record::{Ancestry, CommitRecord, Record};
 use crate::tree::{GitFile, check_directory_depth};
 
@@ -320,12 +320,13 @@ impl<'a> CommitGraph<'a> {
         is_known: impl Fn(ObjectId) -> bool,
     ) -> io::Result<(HashSet<ObjectId>, HashSet<ObjectId>)> {
         let (mut stack, mut reachable_ids) = (root_ids, HashSet::default());
-        let mut file_ids = HashSet::default();
+        let (mut file_ids, mut charged_count) = (HashSet::default(), 0);
         while let Some(id) = stack.pop() {
             if is_known(id) || !reachable_ids.insert(id) {
                 continue;
             }
-            let Some((kind, object)) = self.get_database()?.read_object(id)? else {
+            let Some((kind, object)) = refund_after(|| self.get_database()?.read_object(id))?
+            else {
                 continue;
             };
             match kind {
@@ -352,6 +353,12 @@ impl<'a> CommitGraph<'a> {
                     stack.push(tokens.target_id().map_err(convert_error)?);
                 }
             }
+            // Only the ids outlast the object, and many trees have nearly the same entries.
+            let id_count = charged_count.max(stack.len() + reachable_ids.len() + file_ids.len());
+            charge_memory(
+                ((id_count - charged_count) * size_of::<ObjectId>()) as u64 * PARSED_BYTE_COST,
+            )?;
+            charged_count = id_count;
         }
         Ok((reachable_ids, file_ids))
     }

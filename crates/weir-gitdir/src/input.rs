@@ -79,6 +79,12 @@ pub(crate) fn charge_memory(byte_count: u64) -> io::Result<()> {
     })
 }
 
+/// Calls `work`, and refunds its charges. The caller charges for what it keeps of the result.
+pub(crate) fn refund_after<T>(work: impl FnOnce() -> T) -> T {
+    let _scope = ReadBudget::get_current().map(|budget| budget.enter_scope());
+    work()
+}
+
 /// Returns `length` zeros, after charging them.
 pub(crate) fn allocate_bytes(length: u64) -> io::Result<Vec<u8>> {
     charge_memory(length).map(|()| vec![0; length as usize])
