@@ -61,7 +61,13 @@ A fourteenth sandbox asked for the daemon's status every 3 ms. Each column has t
 
 The store had 112 MB after each. The exchange itself, which closes two stores, syncs directories and opens one, took 12 to 49 ms. The changes above were not measured one by one.
 
-A repeated command is the retry that every operation already supports. One that has read input or written output is not repeated, and the exchange waits for it.
+A command that has read input or written output is not repeated, and the exchange waits for it.
+
+At first a repeated command was the retry that every operation already supports. A model that tested it found why that is wrong: a tree is not locked while its command waits, and a retry starts from what the tree has then.
+`land --wait` landed the agent's next task instead of its own, and reported success. `commit --push` committed later edits, and `push` landed later commits.
+So once an operation has chosen its commits, the rest of it is a closure that the connection keeps, and the next run calls only that (`continuation.rs`). Never yielding after that point would have been simpler, but on a leaf with required checks some `land --wait` is always running.
+The same test found that the removal of any tree during the copy failed the replacement.
+
 Some commands answer from local data when no hub is reachable, so the error of a wait that yields is marked as something else.
 
 The trigger counts from the size of the log after the last replacement. My first version measured that at the next heartbeat, and a test that wrote 6 MB in that second never saw a second replacement.

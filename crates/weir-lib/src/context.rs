@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use weir_format::Id;
 
 use crate::ApiResult;
+use crate::operations::Continuation;
 use crate::progress::ProgressUpdate;
 
 /// The bound on a wait if the caller gives no timeout.
@@ -34,6 +35,10 @@ pub trait Caller: Send + Sync {
     /// Asks for the operation to be run again after it has returned a retryable error. Returns whether it will be.
     fn request_repetition(&self) -> bool {
         false
+    }
+    /// Returns what the runs of the request share, if it may be run again.
+    fn get_continuation(&self) -> Option<&Continuation> {
+        None
     }
     /// Returns whether the caller has exited, so that nobody waits for the operation's effects.
     fn is_disconnected(&self) -> bool {

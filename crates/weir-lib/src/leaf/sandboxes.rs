@@ -163,6 +163,11 @@ impl SandboxedTree {
         }
     }
 
+    /// Whether its removal has begun.
+    pub(crate) fn is_removed(&self) -> bool {
+        *self.mount_state.lock() == MountState::Removed
+    }
+
     /// Whether [`Self::mount`] has work to do.
     pub fn needs_mounting(&self) -> bool {
         match self.mount_state.try_lock().as_deref() {

@@ -1,5 +1,6 @@
 //! `commit`.
 
+use std::convert::identity;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
@@ -133,7 +134,7 @@ impl Operation for CommitRequest {
             land: self.land,
             into: self.into.as_deref(),
         };
-        if let Some(result) = delivery.resume_landing(record, session, context)? {
+        if let Some(result) = delivery.resume_landing(record, identity, session, context)? {
             return Ok(result);
         }
         if !self.push && !self.land {
@@ -213,7 +214,7 @@ impl Operation for CommitRequest {
             is_merge_input: false,
             start_time,
         };
-        delivery.finish(outcome, session, context)
+        delivery.finish(outcome, identity, session, context)
     }
 }
 

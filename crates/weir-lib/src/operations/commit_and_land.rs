@@ -5,13 +5,14 @@ use std::time::Instant;
 use weir_format::Id;
 
 use super::branch::{check_branch_name, is_in_protected_branch};
-use super::land::LandRequest;
+use super::continuation::run_resumably;
+use super::land::{LandRequest, LandingTask};
 use super::outcome::{CommitOutcome, CommitResult};
 use super::push::{LandingRecord, LandingReport};
 use super::{DEFAULT_BRANCH, build_usage_error};
 use crate::tree_state::record::OperationRecord;
 use crate::tree_state::repeat::load_outcome;
-use crate::{ApiResult, Context, Session};
+use crate::{ApiError, ApiResult, Context, Session};
 
 /// What a command does with its commit.
 #[derive(Clone, Copy, Debug)]
@@ -35,12 +36,13 @@ impl Delivery<'_> {
 
     /// Checks the parameters. Returns the result, if an earlier attempt has committed, and the tree has since moved to a
     /// commit in the target and has no changes. The command's own revisions may mean other commits by then.
-    pub(super) fn resume_landing(
+    pub(super) fn resume_landing<T: 'static>(
         self,
         record: &OperationRecord,
+        build_output: fn(CommitResult) -> T,
         session: &Session,
         context: &Context,
-    ) -> ApiResult<Option<CommitResult>> {
+    ) -> ApiResult<Option<T>> {
         if let Some(branch) = self.into {
             if !self.land {
                 return Err(build_usage_error("`into` requires `land`"));
@@ -83,8 +85,12 @@ impl Delivery<'_> {
             ..LandRequest::default()
         };
         request.check_earlier_source(id, record, session, context)?;
-        let outcome = load_outcome(&attempt, id, session)?;
-        land_commit(outcome.describe(session)?, &request, session, context).map(Some)
+        let commit = load_outcome(&attempt, id, session)?.describe(session)?;
+        let mut task = prepare_landing(id, request, session, context)?;
+        let output = run_resumably(session, context, move |session, context| {
+            land_commit(commit.clone(), &mut task, session, context).map(build_output)
+        });
+        output.map(Some)
     }
 
     /// Fails if `land` has no target, and the commit is for a protected `branch` other than `main`. `push` would land it
@@ -137,46 +143,80 @@ impl Delivery<'_> {
         Err(error.with_detail("id", id))
     }
 
-    /// Pushes or lands the commit of `outcome`, and returns the command's result.
-    pub(super) fn finish(
+    /// Pushes or lands the commit of `outcome`. Returns the operation's output, which `build_output` makes of the result.
+    pub(super) fn finish<T: 'static>(
         self,
         outcome: CommitOutcome,
+        build_output: impl Fn(CommitResult) -> T + Send + 'static,
         session: &Session,
         context: &Context,
-    ) -> ApiResult<CommitResult> {
-        if !self.land {
-            return outcome.finish(self.push, session, context);
-        }
-        let commit = outcome.finish(false, session, context)?;
-        let request = LandRequest {
-            into: self.select_target(commit.id, session, context)?,
-            ..LandRequest::default()
-        };
-        land_commit(commit, &request, session, context)
+    ) -> ApiResult<T> {
+        let (push, land, into) = (self.push, self.land, self.into.map(str::to_owned));
+        let (mut recorded_commit, mut landing_task) = (None, None);
+        run_resumably(session, context, move |session, context| {
+            let recorded_commit = match &mut recorded_commit {
+                Some(commit) => commit,
+                slot => slot.insert(outcome.record_commit(push && !land, session, context)?),
+            };
+            let commit = recorded_commit.finish(session, context)?;
+            if !land {
+                return Ok(build_output(commit));
+            }
+            let delivery = Delivery {
+                push,
+                land,
+                into: into.as_deref(),
+            };
+            let task = match &mut landing_task {
+                Some(task) => task,
+                slot => {
+                    let into = delivery.select_target(commit.id, session, context)?;
+                    let request = LandRequest {
+                        into,
+                        ..LandRequest::default()
+                    };
+                    slot.insert(prepare_landing(commit.id, request, session, context)?)
+                }
+            };
+            land_commit(commit, task, session, context).map(&build_output)
+        })
     }
 }
 
-/// Lands `commit` as `request` would, and adds the landing to it.
+/// Returns the task that lands the commit `id` as `request` would.
+fn prepare_landing(
+    id: Id,
+    request: LandRequest,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<LandingTask> {
+    let start_time = Instant::now();
+    let state = (request.check_tree(session, context))
+        .map_err(|error| describe_landing_error(error, id))?;
+    Ok(LandingTask::new(request, id, state, start_time))
+}
+
+fn describe_landing_error(error: ApiError, id: Id) -> ApiError {
+    // The error has the landing's id, if only its checkout has failed.
+    let landing_id = error.details.get("id").cloned();
+    let error = error.with_context(format!("{id:.12} is committed"));
+    let error = error.with_detail("id", id);
+    match landing_id {
+        Some(landing_id) => error.with_detail("landing_id", landing_id),
+        None => error,
+    }
+}
+
+/// Runs the `task` of `commit`, and adds the landing to it.
 fn land_commit(
     mut commit: CommitResult,
-    request: &LandRequest,
+    task: &mut LandingTask,
     session: &Session,
     context: &Context,
 ) -> ApiResult<CommitResult> {
-    let (id, start_time) = (commit.id, Instant::now());
-    let landing = request
-        .check_tree(session, context)
-        .and_then(|state| request.land_source(id, &state, start_time, session, context))
-        .map_err(|error| {
-            // The error has the landing's id, if only its checkout has failed.
-            let landing_id = error.details.get("id").cloned();
-            let error = error.with_context(format!("{id:.12} is committed"));
-            let error = error.with_detail("id", id);
-            match landing_id {
-                Some(landing_id) => error.with_detail("landing_id", landing_id),
-                None => error,
-            }
-        })?;
+    let id = commit.id;
+    let landing =
+        (task.land_source(session, context)).map_err(|error| describe_landing_error(error, id))?;
     let record = LandingRecord::from_landing(id, landing.commit.branch, landing.commit.id);
     commit.landing = LandingReport::from_records(vec![record]).map(|report| LandingReport {
         already_landed: Some(landing.already_landed),

@@ -115,7 +115,12 @@ impl Operation for FinishImportRequest {
         }
         record_imports(heads, session)?;
         if self.push {
-            return push_and_land(PushScope::Imports, session, context);
+            return push_and_land(
+                PushScope::Imports,
+                &mut Default::default(),
+                session,
+                context,
+            );
         }
         Ok(PushResult {
             acknowledged_by: Vec::new(),

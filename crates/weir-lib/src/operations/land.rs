@@ -11,7 +11,8 @@ use weir_sync::{Request, is_abandoned};
 use weir_worktree::{CheckoutRequest, MergeCommit, MergeRequest, TreeState};
 
 use super::branch::{check_branch_name, is_in_protected_branch};
-use super::land_wait::land_when_allowed;
+use super::continuation::run_resumably;
+use super::land_wait::{LandingWait, land_when_allowed};
 use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
 use super::status::require_clean_tree;
@@ -91,22 +92,26 @@ impl Operation for LandRequest {
             _ => record.run_attempt(&[], session, context, |_| Ok(current_id))?,
         };
         OperationRecord::record_later_commit(None, session.tree_root)?;
-        let result = self.land_source(source, &state, start_time, session, context);
-        // The hubs have refused the source, so no later `land` may take it for its own.
-        if let Err(error) = &result
-            && !error.details.contains_key("id")
-            && matches!(
-                error.code,
-                ErrorCode::ChecksPending
-                    | ErrorCode::BranchPaused
-                    | ErrorCode::Forbidden
-                    | ErrorCode::InvalidState
-                    | ErrorCode::NotFound
-            )
-        {
-            record.remove_attempt()?;
-        }
-        result
+        let mut task = LandingTask::new(self.clone(), source, state, start_time);
+        run_resumably(session, context, move |session, context| {
+            let result = task.land_source(session, context);
+            // The hubs have refused the source, so no later `land` may take it for its own.
+            if let Err(error) = &result
+                && !error.details.contains_key("id")
+                && matches!(
+                    error.code,
+                    ErrorCode::ChecksPending
+                        | ErrorCode::BranchPaused
+                        | ErrorCode::Forbidden
+                        | ErrorCode::InvalidState
+                        | ErrorCode::NotFound
+                )
+            {
+                OperationRecord::locate(&task.options, session.tree_root, context)
+                    .remove_attempt()?;
+            }
+            result
+        })
     }
 }
 
@@ -171,17 +176,52 @@ impl LandRequest {
             "to land that commit, run `weir checkout {source:.12}` first; to land the current one, run the same command again"
         )))
     }
+}
 
-    /// Pushes and lands `source`, and checks the landing out if the tree is still in `state`.
-    pub(super) fn land_source(
-        &self,
+/// The landing of a chosen commit, with its progress.
+pub(super) struct LandingTask {
+    options: LandRequest,
+    /// The working tree when the commit was chosen.
+    state: TreeState,
+    start_time: Instant,
+    request: LandingRequest,
+    wait: Option<LandingWait>,
+}
+
+impl LandingTask {
+    pub(super) fn new(
+        options: LandRequest,
         source: Id,
-        state: &TreeState,
+        state: TreeState,
         start_time: Instant,
+    ) -> Self {
+        let request = LandingRequest {
+            source,
+            branch: options.get_target().to_owned(),
+            message: options.message.clone(),
+            limits: Default::default(),
+            requested_by: None,
+            kind: LandingKind::Explicit,
+        };
+        Self {
+            options,
+            state,
+            start_time,
+            request,
+            wait: None,
+        }
+    }
+
+    /// Pushes and lands the source, and checks the landing out unless another command has moved the tree.
+    pub(super) fn land_source(
+        &mut self,
         session: &Session,
         context: &Context,
     ) -> ApiResult<LandResult> {
-        let branch = self.get_target();
+        let (source, start_time) = (self.request.source, self.start_time);
+        let (branch, state) = (self.options.get_target(), &self.state);
+        // The next store must have it, wherever the tree is by then.
+        session.leaf.recent_manifests.record_use(source);
         let scan_time = Instant::now();
         session
             .push_manifest(source, context)
@@ -196,18 +236,11 @@ impl LandRequest {
             .clone();
         let was_abandoned =
             source_branch != branch && is_abandoned(queries.store(), source, None).unwrap_or(false);
-        let mut request = LandingRequest {
-            source,
-            branch: branch.to_owned(),
-            message: self.message.clone(),
-            limits: Default::default(),
-            requested_by: None,
-            kind: LandingKind::Explicit,
-        };
-        let result = if self.wait {
-            land_when_allowed(&mut request, &state.branch, session, context)?
+        let result = if self.options.wait {
+            let wait = self.wait.get_or_insert_with(|| LandingWait::start(context));
+            land_when_allowed(&mut self.request, wait, &state.branch, session, context)?
         } else {
-            land_or_merge(&mut request, &state.branch, session, context)?
+            land_or_merge(&mut self.request, &state.branch, session, context)?
         };
         let landing = result.map_err(|outcome| match outcome {
             LandingOutcome::Refused { reason, message } => build_refusal_error(reason, message),
@@ -215,7 +248,7 @@ impl LandRequest {
         })?;
         // Until the tree leaves the source and its landing, a retry needs no record.
         if landing.already_landed {
-            OperationRecord::locate(self, session.tree_root, context).sync_directory()?;
+            OperationRecord::locate(&self.options, session.tree_root, context).sync_directory()?;
         }
         // Until the source's closing manifest arrives, the name of its branch means the abandoned commit.
         if was_abandoned {
@@ -273,7 +306,7 @@ impl LandRequest {
     ) -> ApiResult<usize> {
         let leaf = session.leaf;
         leaf.show_landed_tip(branch, context);
-        if self.no_checkout {
+        if self.options.no_checkout {
             return Ok(0);
         }
         let id = if landing.already_landed {

@@ -112,11 +112,12 @@ impl Operation for MergeRequest {
         check_message(self.message.as_deref())?;
         session.require_shared_head(context)?;
         let delivery = self.get_delivery();
-        if let Some(commit) = delivery.resume_landing(record, session, context)? {
-            return Ok(MergeResult::Committed {
-                commit,
-                already_merged: false,
-            });
+        let build_output = |commit| MergeResult::Committed {
+            commit,
+            already_merged: false,
+        };
+        if let Some(result) = delivery.resume_landing(record, build_output, session, context)? {
+            return Ok(result);
         }
         delivery.check_target(None, session, context)?;
         if let Some(outcome) = find_pending_outcome(record, true, session, context)? {
@@ -139,10 +140,7 @@ impl Operation for MergeRequest {
             Repeat::Finish(attempt, id) => {
                 record.record_result(id)?;
                 let commit = load_outcome(&attempt, id, session)?;
-                return Ok(MergeResult::Committed {
-                    already_merged: false,
-                    commit: delivery.finish(commit, session, context)?,
-                });
+                return delivery.finish(commit, build_output, session, context);
             }
         };
         let mut keep_all_parents = false;
@@ -228,10 +226,11 @@ impl MergeRequest {
             is_merge_input: input_ids.contains(&outcome.id),
             ..require_commit(outcome, start_time, delivery)?
         };
-        Ok(MergeResult::Committed {
+        let build_output = move |commit| MergeResult::Committed {
+            commit,
             already_merged,
-            commit: delivery.finish(commit, session, context)?,
-        })
+        };
+        delivery.finish(commit, build_output, session, context)
     }
 }
 

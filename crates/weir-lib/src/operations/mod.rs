@@ -10,6 +10,7 @@ pub mod clone;
 pub mod close;
 pub mod commit;
 mod commit_and_land;
+mod continuation;
 pub mod deferred;
 pub mod diff;
 pub mod files;
@@ -49,6 +50,7 @@ use serde::de::DeserializeOwned;
 use weir_format::Id;
 use weir_node::Connectivity;
 
+pub use self::continuation::Continuation;
 pub use self::outcome::CommitResult;
 pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};
 pub(crate) use crate::history::hub_queries::build_leaf_query_config;
@@ -68,7 +70,7 @@ pub trait Operation: Serialize + DeserializeOwned {
     /// it can start again once the good copy has arrived.
     const RESTARTS_AFTER_REPAIR: bool = false;
     /// The result. Its JSON form is what `--json` prints and the socket API returns.
-    type Output: Serialize + DeserializeOwned;
+    type Output: Serialize + DeserializeOwned + 'static;
 
     /// Returns what the operation uses.
     fn get_access(&self) -> Access;
@@ -154,7 +156,8 @@ fn run_with_repairs<R: Operation>(
     }
     let deadline = Instant::now() + context.get_timeout();
     loop {
-        let error = match request.run(session, context) {
+        let result = continuation::resume_operation(session, context);
+        let error = match result.unwrap_or_else(|| request.run(session, context)) {
             Err(error) if error.code == ErrorCode::Damaged => error,
             Err(error) if fetch_tree_manifest(&error, session, context)? => continue,
             result => return result,

@@ -1,6 +1,6 @@
 //! The result that every committing command returns, with its optional push.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
@@ -41,6 +41,7 @@ pub struct CommitResult {
 }
 
 /// A manifest that a command has made durable, or has found to exist.
+#[derive(Clone, Copy)]
 pub(crate) struct CommitOutcome {
     pub id: Id,
     pub changed_file_count: usize,
@@ -72,11 +73,22 @@ impl CommitOutcome {
         session: &Session,
         context: &Context,
     ) -> ApiResult<CommitResult> {
+        self.record_commit(push, session, context)?
+            .finish(session, context)
+    }
+
+    /// Adds the commit to the working tree's records.
+    pub(super) fn record_commit(
+        self,
+        push: bool,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<RecordedCommit> {
         let CommitOutcome {
             id,
-            changed_file_count,
             is_merge_input,
             start_time,
+            ..
         } = self;
         let local_duration = start_time.elapsed();
         let flush_duration = session.sink.get_flush_duration();
@@ -93,10 +105,42 @@ impl CommitOutcome {
             OperationRecord::record_later_commit(Some(id), session.tree_root)
                 .map_err(|error| describe_push_error(error, id))?;
         }
-        let mut timings = session.build_timings(&[
+        let timings = session.build_timings(&[
             ("scan", local_duration.saturating_sub(flush_duration)),
             ("durable", flush_duration),
         ]);
+        Ok(RecordedCommit {
+            outcome: self,
+            manifest,
+            push,
+            target,
+            local_duration,
+            timings,
+        })
+    }
+}
+
+/// A commit of which only the push and the landing remain.
+pub(super) struct RecordedCommit {
+    outcome: CommitOutcome,
+    manifest: Manifest,
+    push: bool,
+    target: Option<LandingTarget>,
+    local_duration: Duration,
+    timings: Timings,
+}
+
+impl RecordedCommit {
+    /// Does the rest of [`CommitOutcome::finish`].
+    pub(super) fn finish(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
+        let CommitOutcome {
+            id,
+            changed_file_count,
+            start_time,
+            ..
+        } = self.outcome;
+        let (manifest, push, local_duration) = (&self.manifest, self.push, self.local_duration);
+        let mut timings = self.timings.clone();
         let mut acknowledged_by = None;
         let mut landings = Vec::new();
         if push {
@@ -112,13 +156,13 @@ impl CommitOutcome {
                 ),
             );
             // A leaf that was offline may have learned only now that the branch is protected.
-            let target = match target {
+            let target = match self.target.clone() {
                 None if session
                     .leaf
                     .is_protected(&manifest.header().branch, context)
                     .map_err(|error| describe_push_error(error, id))? =>
                 {
-                    record_unlanded(&manifest, push, session, context)
+                    record_unlanded(manifest, push, session, context)
                         .map_err(|error| describe_push_error(error, id))?
                 }
                 target => target,
@@ -141,6 +185,7 @@ impl CommitOutcome {
 }
 
 /// The protected branch into which pushing a commit lands it.
+#[derive(Clone)]
 enum LandingTarget {
     /// The commit's own branch. If the commit conflicts, it stays a fork.
     OwnBranch(String),

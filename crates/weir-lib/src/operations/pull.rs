@@ -81,7 +81,7 @@ pub(super) fn finish_confirmation(
 ) -> ApiResult<bool> {
     match session.leaf.finish_request(confirmation, context) {
         Ok(_) => Ok(true),
-        Err(error) if error.retryable => {
+        Err(error) if error.retryable && !crate::leaf::is_caused_by_exchange(&error) => {
             context.report_notice(&escape_text(&format!(
                 "the tips of protected branches may be outdated: {error}"
             )));

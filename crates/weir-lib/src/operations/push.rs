@@ -5,6 +5,7 @@ use weir_format::{Id, escape_path};
 use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 
 use super::branch::has_name_collision;
+use super::continuation::run_resumably;
 use super::imported_tags::create_queued_tags;
 use super::{Access, Operation};
 use crate::leaf::WithoutMajority;
@@ -73,23 +74,26 @@ impl Operation for PushRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
-        let was_dropped = push_dropped_commit(session, context)?;
-        let result = push_and_land(PushScope::Tree, session, context)?;
-        check_commit_is_stored(session, context)?;
-        // Another tree's push may have got the report meanwhile.
-        if !was_dropped {
-            push_dropped_commit(session, context)?;
-        }
-        for record in records {
-            record.remove_attempt()?;
-        }
-        session
-            .require_no_private_changes(context)
-            .map_err(|error| {
-                let error = error.with_context("weir's commits are pushed, but git's are not");
-                error.with_detail("pushed", &result)
-            })?;
-        Ok(result)
+        let mut progress = PushProgress::default();
+        run_resumably(session, context, move |session, context| {
+            let was_dropped = push_dropped_commit(session, context)?;
+            let result = push_and_land(PushScope::Tree, &mut progress, session, context)?;
+            check_commit_is_stored(session, context)?;
+            // Another tree's push may have got the report meanwhile.
+            if !was_dropped {
+                push_dropped_commit(session, context)?;
+            }
+            for record in &records {
+                record.remove_attempt()?;
+            }
+            session
+                .require_no_private_changes(context)
+                .map_err(|error| {
+                    let error = error.with_context("weir's commits are pushed, but git's are not");
+                    error.with_detail("pushed", &result)
+                })?;
+            Ok(result)
+        })
     }
 }
 
@@ -114,15 +118,25 @@ pub(super) enum PushScope {
     Tree,
 }
 
+/// What a push has decided and done, which outlasts an exchange of the store.
+#[derive(Default)]
+pub(super) struct PushProgress {
+    /// The commits to land that existed at its start.
+    commits: Option<Vec<(CommitStatus, UnlandedCommit)>>,
+    landings: Vec<LandingRecord>,
+}
+
 /// Pushes everything, lands the commits of `scope`, and creates the tags of imports.
 pub(super) fn push_and_land(
     scope: PushScope,
+    progress: &mut PushProgress,
     session: &Session,
     context: &Context,
 ) -> ApiResult<PushResult> {
-    let commits = match scope {
-        PushScope::Tree => list_landing_candidates(None, session, context),
-        PushScope::Imports => list_imports(session).map(|commits| {
+    let commits = match (progress.commits.take(), scope) {
+        (Some(commits), _) => Ok(commits),
+        (None, PushScope::Tree) => list_landing_candidates(None, session, context),
+        (None, PushScope::Imports) => list_imports(session).map(|commits| {
             Vec::from_iter(
                 commits
                     .into_iter()
@@ -130,6 +144,7 @@ pub(super) fn push_and_land(
             )
         }),
     };
+    progress.commits = commits.as_ref().ok().cloned();
     // A damaged `.git` must not keep commits on one disk.
     let acknowledged_by = session.leaf.push(context)?;
     let mut commits = commits
@@ -152,7 +167,11 @@ pub(super) fn push_and_land(
     let unresolvable_ids = session.leaf.list_unresolvable_commits()?;
     let unconfirmed_commits =
         Vec::from_iter(commits.extract_if(.., |(status, _)| *status == CommitStatus::Unconfirmed));
-    let mut landings = Vec::new();
+    let landings = &mut progress.landings;
+    commits.retain(|(_, commit)| {
+        !(landings.iter())
+            .any(|record| record.source == commit.id && record.branch == commit.branch)
+    });
     for (status, commit) in commits {
         let is_provisional = status == CommitStatus::Provisional;
         let mut kind = LandingKind::Delayed;
@@ -187,7 +206,7 @@ pub(super) fn push_and_land(
     create_queued_tags(session, context)?;
     let result = PushResult {
         acknowledged_by,
-        landing: LandingReport::from_records(landings),
+        landing: LandingReport::from_records(landings.clone()),
     };
     for (_, commit) in unconfirmed_commits {
         commit
@@ -219,7 +238,10 @@ pub(super) fn land_pushed_commit(
         requested_by: None,
         kind,
     };
-    let result = session.leaf.land(request, WithoutMajority::Fail, context);
+    let result = match session.leaf.land(request, WithoutMajority::Fail, context) {
+        Err(error) if crate::leaf::is_caused_by_exchange(&error) => return Err(error),
+        result => result,
+    };
     if let Ok(outcome) = &result
         && report_unneeded_landing(source, outcome, context)
     {

@@ -3,6 +3,7 @@
 mod several;
 
 use std::collections::HashSet;
+use std::convert::identity;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
@@ -78,7 +79,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             land: self.land,
             into: self.into.as_deref(),
         };
-        if let Some(result) = delivery.resume_landing(record, session, context)? {
+        if let Some(result) = delivery.resume_landing(record, identity, session, context)? {
             return Ok(result);
         }
         delivery.check_target(None, session, context)?;
@@ -96,6 +97,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         {
             return delivery.finish(
                 require_commit(outcome, start_time, delivery)?,
+                identity,
                 session,
                 context,
             );
@@ -110,7 +112,12 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             Repeat::Resume(attempt) => attempt.target_ids,
             Repeat::Finish(attempt, id) => {
                 record.record_result(id)?;
-                return delivery.finish(load_outcome(&attempt, id, session)?, session, context);
+                return delivery.finish(
+                    load_outcome(&attempt, id, session)?,
+                    identity,
+                    session,
+                    context,
+                );
             }
         };
         session.authorize_commit(&session.get_tree_state(context)?.branch)?;
@@ -127,7 +134,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
         let commit = require_commit(outcome, start_time, delivery)?;
         record.record_result(commit.id)?;
         session.update_saved_state(Durability::Unsynced, |saved| Ok(saved.pick.take()))?;
-        delivery.finish(commit, session, context)
+        delivery.finish(commit, identity, session, context)
     }
 }
 

@@ -35,6 +35,8 @@ pub(crate) struct Connection {
     pub has_streamed: AtomicBool,
     /// Whether the running request has yielded to an exchange of the store.
     pub needs_repetition: AtomicBool,
+    /// Where its next run continues.
+    pub continuation: weir_lib::operations::Continuation,
     /// Whether the other end of `stream` is this process's relay to a pair of FIFOs.
     pub is_relayed: bool,
     /// The tree whose socket accepted it, unless that was the leaf's.
@@ -72,6 +74,7 @@ impl Connection {
             has_own_view: OnceLock::new(),
             has_streamed: AtomicBool::new(false),
             needs_repetition: AtomicBool::new(false),
+            continuation: Default::default(),
             is_relayed: false,
             sandbox: None,
             root_paths: Mutex::default(),

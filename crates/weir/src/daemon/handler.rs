@@ -132,6 +132,7 @@ impl RequestHandler {
         record: &mut Option<OperationRecord>,
     ) -> ApiResult<Box<RawValue>> {
         connection.has_streamed.store(false, Relaxed);
+        connection.continuation.clear();
         loop {
             let (start_time, _generation) =
                 (Instant::now(), self.command_generation.lock().clone());

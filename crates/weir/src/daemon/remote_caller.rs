@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_format::Id;
+use weir_lib::operations::Continuation;
 use weir_lib::progress::ProgressUpdate;
 use weir_lib::{ApiResult, Caller};
 
@@ -55,6 +56,10 @@ impl Caller for RemoteCaller {
         let can_repeat = !self.connection.has_streamed.load(Relaxed);
         self.connection.needs_repetition.store(can_repeat, Relaxed);
         can_repeat
+    }
+
+    fn get_continuation(&self) -> Option<&Continuation> {
+        Some(&self.connection.continuation)
     }
 
     fn is_disconnected(&self) -> bool {

@@ -5,6 +5,7 @@ mod lost_frames;
 mod lost_landings;
 mod overlays;
 pub mod restored_hubs;
+mod running_commands;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -43,20 +43,27 @@ impl RetainedSet {
         let unresolvable_ids = list_unresolvable_commits(leaf.node.store());
         let mut ids = list_unpushed_manifests(leaf)?;
         ids.retain(|id| !unresolvable_ids.contains(id));
-        let mut roots = TreeRegistry::new(&leaf.directory).list_roots()?;
-        roots.extend(leaf.directory.parent().map(Path::to_owned));
-        for root in &roots {
-            ids.extend(retained.add_tree(leaf, root, context)?);
+        let list_roots = || -> ApiResult<_> {
+            let mut roots = TreeRegistry::new(&leaf.directory).list_roots()?;
+            roots.extend(leaf.directory.parent().map(Path::to_owned));
+            Ok(roots)
+        };
+        // A command may remove a tree meanwhile.
+        for root in &list_roots()? {
+            match retained.add_tree(leaf, root, context) {
+                Err(_) if !list_roots()?.contains(root) => {}
+                result => ids.extend(result?),
+            }
         }
         for tree in leaf.sandboxes.list() {
             let count = tree.count_finished_commands();
             if command_counts.insert(tree.name.clone(), count) == Some(count) {
                 continue;
             }
-            tree.mount_private_view()?;
             let context = &context.for_host_command(&tree.root);
-            match tree.run_confined(|leaf| retained.add_tree(leaf, &tree.root, context)) {
-                Err(_) if leaf.sandboxes.get(&tree.name).is_none() => {}
+            let add_tree = |leaf: &Leaf| retained.add_tree(leaf, &tree.root, context);
+            match (tree.mount_private_view()).and_then(|()| tree.run_confined(add_tree)) {
+                Err(_) if tree.is_removed() => {}
                 result => ids.extend(result?),
             }
         }

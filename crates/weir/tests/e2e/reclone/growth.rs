@@ -17,7 +17,7 @@ use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 
 const BLOB_BYTES: usize = 2_000_000;
 
-fn set_growth_limit(leaf: &Agent, limit: &str) {
+pub(super) fn set_growth_limit(leaf: &Agent, limit: &str) {
     leaf.run_json(&["daemon", "stop"]);
     let config = leaf.read_file(".weir/config.toml");
     leaf.write_file(
@@ -34,7 +34,7 @@ fn wait_until_measured(leaf: &Agent) {
     });
 }
 
-fn count_replacements(leaf: &Agent) -> usize {
+pub(super) fn count_replacements(leaf: &Agent) -> usize {
     leaf.read_file(".weir/daemon.log")
         .matches("replaced the store")
         .count()
