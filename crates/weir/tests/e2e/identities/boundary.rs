@@ -358,6 +358,26 @@ fn floods_malformed_requests_and_deep_directories_affect_only_their_tree() {
 }
 
 #[test]
+fn a_tree_with_a_blocked_command_stops_no_other_tree_and_can_be_removed() {
+    let Some(host) = Host::start() else { return };
+    let [sandbox, other] = ["agent", "other"].map(|name| host.add_sandbox(name));
+    sandbox.run_script("seq 1000000 > large; weir commit -m Large --branch large --push");
+    // The daemon blocks in a write, since nothing reads the rest of the output.
+    let mut command = sandbox.build_command("weir cat HEAD large");
+    let mut child = command
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    check_is_working(&host, &other, "other");
+    host.leaf.run_json(&["worktree", "list"]);
+    host.remove_sandbox(&sandbox, &["--force"]).expect_success();
+    assert_eq!(child.try_wait().unwrap(), None);
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+#[test]
 fn a_tree_with_fifos_stops_no_other_tree_and_can_be_removed() {
     let Some(host) = Host::start() else { return };
     let [sandbox, other] = ["agent", "other"].map(|name| host.add_sandbox(name));
