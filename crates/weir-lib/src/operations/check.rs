@@ -76,12 +76,14 @@ impl Operation for SetCheckRequest {
     }
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CheckList> {
-        let set_check = |id| self.set_check(id, session, context);
+        let request = self.clone();
+        let set_check =
+            move |id, session: &Session, context: &Context| request.set_check(id, session, context);
         if let Ok(id) = self.revision.parse() {
-            return set_check(id);
+            return set_check(id, session, context);
         }
         let record = OperationRecord::locate(self, session.tree_root, context);
-        run_with_first_target(&record, &self.revision, session, context, set_check)
+        run_with_first_target(record, &self.revision, session, context, set_check)
     }
 }
 

@@ -9,6 +9,7 @@ use weir_protocol::{LandingKind, LandingOutcome, LandingRequest, RefusalReason};
 use weir_sync::is_landing_head;
 
 use super::branch::refresh_branch;
+use super::continuation::run_resumably;
 use super::land::build_refusal_error;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::{Access, Operation};
@@ -75,12 +76,16 @@ impl Operation for CloseRequest {
             is_merge_input: false,
             start_time,
         }
-        .finish(self.push, session, context)?;
-        let mut cancelled = None;
-        if self.push && session.leaf.is_protected(&commit.branch, context)? {
-            cancelled = cancel_fork(head_id, &commit, session, context)?;
-        }
-        Ok(CloseResult { commit, cancelled })
+        .record_commit(self.push, session, context)?;
+        let push = self.push;
+        run_resumably(session, context, move |session, context| {
+            let commit = commit.finish(session, context)?;
+            let mut cancelled = None;
+            if push && session.leaf.is_protected(&commit.branch, context)? {
+                cancelled = cancel_fork(head_id, &commit, session, context)?;
+            }
+            Ok(CloseResult { commit, cancelled })
+        })
     }
 }
 

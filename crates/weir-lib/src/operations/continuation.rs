@@ -23,7 +23,7 @@ impl Continuation {
 }
 
 /// Calls `steps`, which return the operation's output. If the request is run again, they replace the whole operation.
-pub(super) fn run_resumably<T: 'static>(
+pub(crate) fn run_resumably<T: 'static>(
     session: &Session,
     context: &Context,
     steps: impl FnMut(&Session, &Context) -> ApiResult<T> + Send + 'static,

@@ -10,7 +10,7 @@ pub mod clone;
 pub mod close;
 pub mod commit;
 mod commit_and_land;
-mod continuation;
+pub(crate) mod continuation;
 pub mod deferred;
 pub mod diff;
 pub mod files;

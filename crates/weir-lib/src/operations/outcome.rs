@@ -66,17 +66,6 @@ impl CommitOutcome {
         })
     }
 
-    /// Waits for the acknowledgement if `push` is set, and returns the result.
-    pub(crate) fn finish(
-        self,
-        push: bool,
-        session: &Session,
-        context: &Context,
-    ) -> ApiResult<CommitResult> {
-        self.record_commit(push, session, context)?
-            .finish(session, context)
-    }
-
     /// Adds the commit to the working tree's records.
     pub(super) fn record_commit(
         self,
@@ -131,7 +120,7 @@ pub(super) struct RecordedCommit {
 }
 
 impl RecordedCommit {
-    /// Does the rest of [`CommitOutcome::finish`].
+    /// Waits for the acknowledgement if `push` is set, and returns the result.
     pub(super) fn finish(&self, session: &Session, context: &Context) -> ApiResult<CommitResult> {
         let CommitOutcome {
             id,

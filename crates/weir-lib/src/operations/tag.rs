@@ -59,12 +59,16 @@ impl Operation for CreateTagRequest {
 
     fn run(&self, session: &Session, context: &Context) -> ApiResult<CreateTagResult> {
         check_name_has_no_credential("tag", &self.name)?;
-        let create_tag = |id| self.create_tag(id, session, context);
+        let request = self.clone();
+        let create_tag = move |id, session: &Session, context: &Context| {
+            request.create_tag(id, session, context)
+        };
         if !self.keeps_record() {
-            return create_tag(wait_for_revision(self.get_revision(), session, context)?.id);
+            let id = wait_for_revision(self.get_revision(), session, context)?.id;
+            return create_tag(id, session, context);
         }
         let record = OperationRecord::locate(self, session.tree_root, context);
-        run_with_first_target(&record, self.get_revision(), session, context, create_tag)
+        run_with_first_target(record, self.get_revision(), session, context, create_tag)
     }
 }
 

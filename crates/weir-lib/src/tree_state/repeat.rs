@@ -6,6 +6,7 @@ use weir_format::Id;
 
 use crate::history::revision::wait_for_revision;
 use crate::operations::branch::is_ancestor;
+use crate::operations::continuation::run_resumably;
 use crate::operations::outcome::CommitOutcome;
 use crate::tree_state::record::{Attempt, OperationRecord};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
@@ -92,12 +93,12 @@ pub(crate) fn classify_repeat(
 
 /// Calls `send_request` with the commit that `revision` meant in the first attempt of a command that commits nothing.
 /// Fails, and deletes the record, if both that meaning and the checked-out commit have changed since.
-pub(crate) fn run_with_first_target<T>(
-    record: &OperationRecord,
+pub(crate) fn run_with_first_target<T: 'static>(
+    record: OperationRecord,
     revision: &str,
     session: &Session,
     context: &Context,
-    send_request: impl FnOnce(Id) -> ApiResult<T>,
+    send_request: impl Fn(Id, &Session, &Context) -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
     session.check_named_revision(revision, context)?;
     let current_id = session.get_current_id(context)?;
@@ -120,7 +121,9 @@ pub(crate) fn run_with_first_target<T>(
         }
     };
     record.run_attempt(&[id], session, context, |_| Ok(()))?;
-    send_request(id).or_else(|error| record.end_attempt(error))
+    run_resumably(session, context, move |session, context| {
+        send_request(id, session, context).or_else(|error| record.end_attempt(error))
+    })
 }
 
 /// Returns whether the merge `attempt` can have ended at `id`, which has `parent_ids`. An attempt that failed before it

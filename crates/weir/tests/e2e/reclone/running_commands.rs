@@ -85,6 +85,30 @@ fn a_waiting_push_lands_no_later_commit() {
 }
 
 #[test]
+fn a_waiting_tag_or_close_keeps_its_commit_after_a_checkout() {
+    for arguments in [&["tag", "v1"][..], &["close", "HEAD", "--push"]] {
+        let cluster = Cluster::start(2);
+        let agent = clone_growing_agent(&cluster);
+        let [other_id, id] = ["other", "task"].map(|name| {
+            agent.run_json(&["checkout", "main", "--new-branch", name]);
+            agent.write_file(name, name);
+            agent.commit_and_push(name)
+        });
+        cluster.kill_hub("hub-2");
+        let result = run_across_replacement((&cluster, &agent), arguments, || {
+            wait_until("the command has recorded its commit", || {
+                let entries = std::fs::read_dir(agent.directory.join(".weir")).unwrap();
+                let mut targets = entries.flat_map(|entry| entry?.path().read_link());
+                targets.any(|target| target.to_string_lossy().starts_with(&format!("{id}:{id}")))
+            });
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            agent.run_json(&["checkout", &other_id]);
+        });
+        assert!(result["id"] == id || result["branch"] == "task", "{result}");
+    }
+}
+
+#[test]
 fn a_waiting_landing_keeps_its_source_after_the_tree_has_started_another_task() {
     let cluster = Cluster::start(2);
     let agent = clone_growing_agent(&cluster);
