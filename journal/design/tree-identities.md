@@ -44,6 +44,20 @@ One table of unacknowledged ids, with their owners, answers all three. It is emp
 - A manifest that was visible already is not listed. `land` writes its commit again, and a revoked token could otherwise withhold the tip of `main` from the whole machine.
 - Hiding such manifests from `log` and `heads` too would need a visible set for each identity in the store. It gains no secrecy, since a commit reaches the hubs within milliseconds and every token reads everything. Not built.
 
+### What the first rule missed
+
+A tester (a model) ran each command that takes a revision against a neighbour's unpushed commit, while the neighbour's token was valid, read-only or revoked. Those that name the commit waited and reported no id. Four other paths failed:
+
+| Path | Result | Now |
+|---|---|---|
+| `close ID --push`, after the neighbour's unpushed close of it | It took the neighbour's closing manifest for its own, and pushed that under its own token | It writes its own |
+| `worktree add --token-file`, at an unpushed commit of the leaf's own token | The wait used the leaf's identity. The new tree's `tag` then pushed that commit | The wait uses the new tree's identity |
+| A merge without a message that the neighbour had made too | The manifest was visible, so it was not written. The next commit timed out, and named an id that was never stored | It is written again, so both outboxes have it |
+| A branch's name or `merge --all-heads`, while a refused token's commit is a head | Each timed out, for as long as the leaf kept that commit | After 2 s they take the heads that another machine would see |
+
+For the last, asking whether the hubs refuse the owner's token was rejected: a read-only token or a quota shows only as a failed push. Not waiting at all would give an older head while an ordinary push is in flight.
+A branch with no published open head still waits. The tests are in `crates/weir/tests/e2e/identities/withheld.rs`.
+
 ## Removal
 
 A forced removal keeps the identity until its outbox is empty. Dropping it would lose commits whenever the hubs are down, and the leaf would then show manifests that no hub ever gets.

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use weir_format::{Id, ManifestHeader};
-use weir_history::HistoryError;
+use weir_history::{HistoryError, RecordSink};
 use weir_node::{Connectivity, LEAF_DIRECTORY};
 use weir_os::files::{allow_absence, replace_file, sync_directory};
 use weir_sync::{Request, Response, Scope};
@@ -35,6 +35,12 @@ pub(crate) fn merge_with_history(
     let outcome = run_with_history(session, context, |tree, tree_context| {
         tree.merge(tree_context, request)
     })?;
+    // Another tree has made the same merge, so nothing was written. The hubs may refuse that tree's token.
+    if !outcome.is_pending && session.leaf.is_withheld(outcome.id) {
+        let manifest = session.leaf.queries.history().read_manifest(outcome.id)?;
+        session.sink.write_manifest(&manifest)?;
+        session.sink.flush()?;
+    }
     if outcome.is_pending
         && let Some(heads) = heads
         && let Some(bases) = session

@@ -7,6 +7,7 @@ use weir_format::limits::MAX_PARENT_COUNT;
 
 use crate::ApiResult;
 use crate::context::Context;
+use crate::history::published_heads::find_replacement_heads;
 use crate::leaf::Session;
 use crate::operations::branch::refresh_branch;
 
@@ -46,6 +47,7 @@ pub(crate) fn select_heads(
     {
         heads.push(last.id);
     }
+    let mut heads = find_replacement_heads(branch, &heads, session, context)?.unwrap_or(heads);
     if heads.len() > MAX_HEAD_COUNT {
         context.report_notice(&format!(
             "merging the newest {MAX_HEAD_COUNT} of {} heads; `weir merge --all-heads` merges the rest",

@@ -8,6 +8,7 @@ use weir_protocol::PASSED_SUFFIX;
 
 use crate::context::Context;
 use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs, start_id_lookup};
+use crate::history::published_heads::replace_withheld_head;
 use crate::leaf::Session;
 use crate::local::strip_branch_prefix;
 use crate::operations::branch::{fetch_passed_tip, refresh_branch};
@@ -43,6 +44,7 @@ pub(crate) fn resolve_revision(
     Resolver {
         queries,
         wait_for_id,
+        skips_withheld_heads: false,
         session,
         context,
     }
@@ -59,6 +61,7 @@ pub(crate) fn wait_for_revision(
     let resolver = Resolver {
         queries: &session.leaf.queries,
         wait_for_id,
+        skips_withheld_heads: true,
         session,
         context,
     };
@@ -135,6 +138,8 @@ struct Resolver<'a> {
     queries: &'a dyn Queries,
     /// Is called before a manifest is looked up by its id.
     wait_for_id: &'a dyn Fn(Id) -> ApiResult<()>,
+    /// Whether a branch's name may pass over a head that another tree has not pushed.
+    skips_withheld_heads: bool,
     session: &'a Session<'a>,
     context: &'a Context,
 }
@@ -206,7 +211,7 @@ impl Resolver<'_> {
             // `name` is not an id prefix, which would need no hub.
             return Err(error);
         }
-        let revision = match self.queries.resolve_revision(name) {
+        let mut revision = match self.queries.resolve_revision(name) {
             Err(error)
                 if matches!(error.code, ErrorCode::NotFound | ErrorCode::UnknownId)
                     && name.parse::<Id>().is_err() =>
@@ -215,6 +220,20 @@ impl Resolver<'_> {
             }
             result => result?,
         };
+        let (leaf, branch) = (self.session.leaf, strip_branch_prefix(name).unwrap_or(name));
+        if self.skips_withheld_heads
+            && leaf.is_withheld(revision.id)
+            && leaf.queries.find_tagged_id(name)?.is_none()
+            && leaf
+                .queries
+                .history()
+                .read_manifest(revision.id)?
+                .header()
+                .branch
+                == branch
+        {
+            revision = replace_withheld_head(branch, revision, self.session, self.context)?;
+        }
         if let Some(head_count) = revision.head_count {
             self.context.report_notice(&format!(
                 "{} has {head_count} open heads; using the newest, {:.12}",

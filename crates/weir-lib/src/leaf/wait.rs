@@ -295,6 +295,25 @@ impl Leaf {
         })
     }
 
+    /// Waits for at most `timeout` until none of `ids` is withheld, and returns one that still is.
+    pub(crate) fn find_withheld_after(
+        &self,
+        ids: &[Id],
+        timeout: Duration,
+        context: &Context,
+    ) -> ApiResult<Option<Id>> {
+        let deadline = Instant::now() + timeout;
+        for &id in ids.iter().filter(|&&id| self.is_withheld(id)) {
+            let request = self.node.begin_request(Request::WaitUntilPublished { id });
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            match self.wait_for_request(request, timeout, context, || Ok(false)) {
+                Err(error) if error.code == ErrorCode::Timeout => return Ok(Some(id)),
+                result => drop(result?),
+            }
+        }
+        Ok(None)
+    }
+
     /// Fails if the hubs refuse the token of this sandboxed tree. Otherwise keeps its connection open, so that it learns
     /// of a revocation, and its next push needs no handshake.
     pub fn check_own_token(&self) -> ApiResult<()> {

@@ -130,8 +130,12 @@ impl LocalQueries {
             .collect())
     }
 
-    /// Returns the closed head that is `id` or closes it, if there is one.
-    pub fn find_closing_manifest(&self, id: Id) -> ApiResult<Option<Id>> {
+    /// Returns the closed head that is `id`, or that closes it and for which `is_withheld` is false.
+    pub fn find_closing_manifest(
+        &self,
+        id: Id,
+        is_withheld: impl Fn(Id) -> bool,
+    ) -> ApiResult<Option<Id>> {
         let manifest = self.history.read_manifest(id)?;
         if self.store.is_head(id)? {
             return Ok(manifest.header().closed.then_some(id));
@@ -141,7 +145,10 @@ impl LocalQueries {
             ..HeadQuery::default()
         };
         for head in self.store.list_heads(query, usize::MAX)? {
-            if head.closed && self.history.read_manifest(head.id)?.header().parents == [id] {
+            if head.closed
+                && !is_withheld(head.id)
+                && self.history.read_manifest(head.id)?.header().parents == [id]
+            {
                 return Ok(Some(head.id));
             }
         }

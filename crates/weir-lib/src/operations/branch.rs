@@ -8,6 +8,7 @@ use weir_protocol::{BranchRecord, BranchRequest, Companion, PASSED_SUFFIX};
 
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::history::fetch::find_or_fetch_merge_bases;
+use crate::history::published_heads::replace_withheld_head;
 use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use crate::local::{is_qualified_tag, strip_branch_prefix};
 use crate::text::{escape_text, format_count};
@@ -147,7 +148,10 @@ pub(super) fn find_start_revision(
             "to follow a branch that does not exist yet, add `--branch main` or `--no-checkout`",
         ));
     }
-    Ok(head.map(|head| head.id))
+    let Some(head) = head else { return Ok(None) };
+    let id = replace_withheld_head(branch, head, session, context)?.id;
+    session.leaf.wait_until_published(id, context)?;
+    Ok(Some(id))
 }
 
 /// As [`check_branch_choice`], for a `branch` that the caller takes for new.

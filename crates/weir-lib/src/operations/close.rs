@@ -14,6 +14,7 @@ use super::land::build_refusal_error;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::{Access, Operation};
 use crate::context::Context;
+use crate::history::published_heads::list_published_heads;
 use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
 use crate::leaf::{Session, WithoutMajority};
 use crate::tree_state::record::OperationRecord;
@@ -164,7 +165,7 @@ fn select_head(
     };
     // If the caller knows that the first close exists, or has gone on to other work, this may be a retry or a new command.
     let has_tree_moved = attempt.start_id != session.get_current_id(context)?;
-    let closing_id = session.leaf.queries.find_closing_manifest(id)?;
+    let closing_id = find_closing_manifest(id, session)?;
     if has_tree_moved || attempt.awaits_push && closing_id.is_some() {
         let head_id = wait_for_revision(text, session, context)?.id;
         if head_id != id && Some(head_id) != closing_id {
@@ -207,6 +208,13 @@ fn require_own_commit(id: Id, session: &Session, context: &Context) -> ApiResult
         .with_hint("a branch without commits needs no closing; check out another one"))
 }
 
+/// Leaves out a closing manifest that another tree has not pushed, since only that tree's token may push it (I16).
+fn find_closing_manifest(id: Id, session: &Session) -> ApiResult<Option<Id>> {
+    let leaf = session.leaf;
+    leaf.queries
+        .find_closing_manifest(id, |id| leaf.is_withheld(id))
+}
+
 /// Returns the manifest that closes `revision`, and writes it if there is none.
 fn close_head(
     revision: Revision,
@@ -237,9 +245,11 @@ fn close_head(
         let message = format!("{branch} has {head_count} open heads");
         return Err(ApiError::new(ErrorCode::AmbiguousRevision, message).with_hint(hint));
     }
-    match queries.find_closing_manifest(revision.id)? {
+    match find_closing_manifest(revision.id, session)? {
         Some(id) => Ok(id),
-        None if queries.store().is_head(revision.id)? => {
+        None if queries.store().is_head(revision.id)?
+            || list_published_heads(&branch, session, context)?.contains(&revision.id) =>
+        {
             session.authorize_close(&branch)?;
             session.update_saved_state(Durability::Unsynced, |state| {
                 state.release_branch_name(revision.id, session)

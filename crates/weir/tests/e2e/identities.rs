@@ -3,6 +3,7 @@
 mod boundary;
 mod git_files;
 pub mod support;
+mod withheld;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

@@ -107,6 +107,8 @@ pub(super) fn add_tree(
             let context = &context.for_host_command(&tree.root);
             let file_count = tree.run_confined(|leaf| {
                 let session = Session::new(leaf, &tree.root);
+                // `id` may be in the outbox of the token that adds the tree.
+                id.map_or(Ok(()), |id| session.leaf.wait_until_published(id, context))?;
                 let file_count =
                     id.map_or(Ok(0), |id| update_tree(id, None, false, &session, context))?;
                 if !request.no_git {
