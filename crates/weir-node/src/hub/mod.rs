@@ -198,7 +198,7 @@ fn recover_state_machine(
         recorded_position,
         seed: rand::random(),
         unix_time: get_unix_time(),
-        tuning: Tuning::default(),
+        tuning: read_tuning(),
     };
     let tip_log_disk =
         FileDisk::open(&directory).with_operation(|| format!("open {}", directory.display()))?;
@@ -398,4 +398,14 @@ impl HubHandle {
     pub async fn wait_until_stopped(&self) -> StopReason {
         self.driver.wait_until_stopped().await
     }
+}
+
+/// `WEIR_TEST_MAX_DEFERRED_COUNT` lowers the quota of each token, which no test could reach otherwise.
+fn read_tuning() -> Tuning {
+    let mut tuning = Tuning::default();
+    let variable = std::env::var("WEIR_TEST_MAX_DEFERRED_COUNT");
+    if let Some(count) = variable.ok().and_then(|text| text.parse().ok()) {
+        tuning.max_deferred_count_per_token = tuning.max_deferred_count_per_token.min(count);
+    }
+    tuning
 }

@@ -17,7 +17,7 @@ fn push_records<'a>(
 }
 
 /// Builds a chain of delta manifests, oldest first. Manifest `index` adds `file-INDEX` with blob `index`.
-fn build_chain(branch: &str, length: usize) -> (Vec<Record>, Vec<Record>) {
+pub fn build_chain(branch: &str, length: usize) -> (Vec<Record>, Vec<Record>) {
     let (mut manifests, mut blobs) = (Vec::<Record>::new(), Vec::new());
     for index in 0..length {
         let blob = Record::from_content(Kind::Blob, format!("content {index}")).unwrap();

@@ -11,10 +11,16 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
 
 use serde_json::json;
+use weir_format::Record;
+use weir_node::NodeError;
+use weir_sync::ErrorCode;
 
 use self::support::Host;
+use crate::deferral::build_chain;
+use crate::support::hubs::{block_on, is_retryable, push_records};
 use crate::support::{
-    CommandExt, Signal, collect_field, get_string, is_process_running, send_signal, wait_until,
+    CommandExt, Signal, build_command, collect_field, get_string, is_process_running, send_signal,
+    wait_until,
 };
 
 #[test]
@@ -396,23 +402,52 @@ fn the_example_runs_a_task_in_a_sandbox_and_lands_it() {
     assert_eq!(host.count_stored_tokens(), 1);
 }
 
+/// Pushes manifests under the token `name` until every hub refuses one for its quota. Returns the blob that they lack.
+fn exceed_quota(host: &Host, name: &str) -> Record {
+    let mut config = host.cluster.load_client_config();
+    let token_path = host.cluster.get_directory().join(format!("{name}.token"));
+    config.token = fs::read_to_string(token_path).unwrap().trim().to_owned();
+    let mut push_count = 0;
+    for hub_name in host.cluster.list_hub_names() {
+        wait_until("the hub applies the quota", || {
+            push_count += 1;
+            let (manifests, _) = build_chain(&format!("deferred-{push_count}"), 1);
+            match block_on(push_records(&config, &hub_name, &manifests, false)) {
+                Err(NodeError::Refused(error)) if error.code == ErrorCode::QuotaExceeded => true,
+                Err(error) if !is_retryable(&error) => panic!("{error}"),
+                _ => false,
+            }
+        });
+    }
+    build_chain("deferred", 1).1.remove(0)
+}
+
 /// `WEIR_TEST_SANDBOX_COUNT` sets the number of sandboxes.
 #[test]
 fn among_many_sandboxes_a_refused_token_and_a_killed_daemon_lose_no_commit() {
     const COMMIT_COUNT: usize = 4;
+    const MAX_DEFERRED_COUNT: usize = 10;
     let Some(host) = Host::start() else { return };
     let count = std::env::var("WEIR_TEST_SANDBOX_COUNT").map_or(24, |text| text.parse().unwrap());
     let revoked = host.add_sandbox("revoked");
     let refused = host.add_sandbox_with("refused", &["--read-only"], None);
     let refused_id = refused.commit_file("file", "refused", "--branch refused");
+    let exceeded = host.add_sandbox("exceeded");
     let sandboxes =
         Vec::from_iter((0..count).map(|index| host.add_sandbox(&format!("agent-{index}"))));
     host.cluster.stop();
     let revoked_id = revoked.commit_file("file", "revoked", "--branch revoked");
     host.leaf.run_json(&["daemon", "stop"]);
-    host.cluster.restart();
+    let mut command = build_command(["cluster", "up", "--directory"]);
+    command.env(
+        "WEIR_TEST_MAX_DEFERRED_COUNT",
+        MAX_DEFERRED_COUNT.to_string(),
+    );
+    (command.arg(host.cluster.get_directory()).run()).expect_success();
     host.revoke_token("revoked");
+    let missing_blob = exceed_quota(&host, "exceeded");
     host.leaf.run_json(&["daemon", "start"]);
+    let exceeded_id = exceeded.commit_file("file", "1", "--branch exceeded");
 
     // Every sandbox writes the same contents, so each finds some in another's outbox.
     let script = format!(
@@ -455,6 +490,16 @@ fn among_many_sandboxes_a_refused_token_and_a_killed_daemon_lose_no_commit() {
     revoked.try_json("push").expect_error(1, "unauthenticated");
     revoked.try_json("log").expect_error(1, "unauthenticated");
     refused.try_json("push").expect_error(1, "forbidden");
+    exceeded.try_json("push").expect_error(1, "quota_exceeded");
+    (host
+        .remote
+        .try_json(&["--timeout=0.3", "wait", &exceeded_id]))
+    .expect_error(4, "timeout");
+    host.cluster.push("hub-1", &[missing_blob], false);
+    wait_until("the token is within its quota", || {
+        exceeded.try_json("push").exit_status == Some(0)
+    });
+    assert_eq!(host.find_pusher(&exceeded_id), "exceeded");
     for (sandbox, id, content) in [
         (revoked, revoked_id, "revoked\n"),
         (refused, refused_id, "refused\n"),
