@@ -41,6 +41,8 @@ With a token for each tree, `merge --all-heads` of a neighbour's unpushed head f
 It now waits before it merges. That wait's error also had the neighbour's commit as its `id`, which callers take for their own.
 
 The checker's first rule, that every hub names the token, was stricter than the documented one: a hub that fetches a commit while both acknowledging hubs are down names none.
+A second model's review confirmed that, and that a wrong name on any hub, or none on all, still fails. The checker records only a hub's first listing of a commit, so it does not see the name arrive with the pushed batch later.
+It would therefore miss replicas that never get the name. `pushers.rs` in the end-to-end tests covers that.
 
 ## Options for the mount table
 
