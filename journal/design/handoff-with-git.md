@@ -108,6 +108,22 @@ The rules made a handoff no slower. The runs show no gain either: the fastest ha
 
 With [the untracked cache](fsmonitor.md), a mounted `git status` had taken 29 to 41 ms on an idle machine. It was removed for a wrong answer, so a safe form of it is the next step.
 
+### Plain trees, after the speed work
+
+One run of `f66eae7b` with `--search-share 0` and the seed 23046, on the same kind of host, which made it wait 29 s for its CPUs. Its 28 handoffs took 361 ms at p50 and 4,420 at most, and 174 and 4,249 to the checkout. No answer was wrong.
+
+| Stage | Share, % | p50 | Maximum |
+|---|---|---|---|
+| `git_status` | 31 | 175 | 911 |
+| `checkout.tree_files` | 22 | 44 | 1,704 |
+| `conflicting_merge`, which one handoff had | 17 | | 3,494 |
+| `checkout.git` | 11 | 48 | 516 |
+| `commit.scan` | 5 | 11 | 423 |
+
+The median is bound by git's [listing of 5,000 directories](untracked-cache.md). The tail probably comes from the two new sandboxes: creating a plain tree took 7 to 9 s of the machine's two cores, and removing one 19 to 21 s.
+Of the two slow handoffs that were examined, one ran during a creation, and the other beside 280 MB of disk traffic. A smaller run on a busy host had no new sandbox, and took 291 ms at p50 and 599 at most, and 115 and 375 to the checkout.
+It had `--hubs 3 --agents 4 --fleet-agents 900 --sandbox-share 0`, and checkouts of up to 2,789 files, so it does not show that the target is met.
+
 ## Beside stock git
 
 | Choice | Reason |

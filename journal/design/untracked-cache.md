@@ -15,8 +15,10 @@ The first `git status` after a checkout, in ms, on two cores:
 |---|---|---|---|
 | The cache in both kinds: commit "Write the FSMN and UNTR extensions of git's index" | 49 to 94 | 29 to 41 | Omits a new file without the hook |
 | Only in mounted trees, whose directories report the microseconds of their ctime as their size: commit "Give git an untracked cache only where it is exact without the hook" | 179 | 43 to 49 | Still omits one in a directory that is mounted into the tree |
-| None: commit "Give git no untracked cache" | 179 | 400 to 540 | Right, and most of a handoff |
-| **Those sizes, and the tree's server decides for each process** | 179 | See [the figures](../../docs/performance/git-directory.md) | Chosen |
+| None: commit "Give git no untracked cache" | 139 to 217 | 88 to 479 after 10 files, 636 to 832 after 4,800 | Right, and most of a handoff |
+| **Those sizes, and the tree's server decides for each process** | 137 to 209 | 24 to 36 after either | Chosen |
+
+The last two rows are three alternated runs of `working-loop git-directory` on an idle machine, with `5d4782e7` and `6df65f90`.
 
 These were rejected from git's `dir.c`, `read-cache.c` and `fsmonitor.c`, without a prototype. Each was meant for plain trees:
 
@@ -27,6 +29,7 @@ These were rejected from git's `dir.c`, `read-cache.c` and `fsmonitor.c`, withou
 | An extension that only the hook makes usable | git has parsed the whole index before it runs the hook. Afterwards it reads only the ignore rules, and whatever the hook changes there, the next git sees too |
 | A `post-index-change` hook that removes git's listings | Harnesses and husky set `core.hooksPath` |
 | The daemon removes them, or touches each changed directory a second later | It is wrong while the daemon is dead, paused or late |
+| An extension that git can read, but cannot write back readably | Its reader and writer agree on every field |
 | Directory times in the future, which git takes as racy | Each change of a directory resets them |
 
 So a plain tree has no cache. git's development branch can compare nanoseconds, which would make the cache exact on a file system with fine-grained times.
@@ -42,7 +45,7 @@ git opens the file four times in a command, which took 1.4 ms each with 109 moun
 | The name `.gIt` | A commit that could hold the name could inject git settings into a copy of the tree. git and weir both refuse this one. Tools probe for case folding with `.GIT` |
 | A directory with a file | In a copy on a file system that folds case, `.gIt` is `.git`, and git fails on an include that is a directory |
 | A path relative to `.git` | `/proc/self/cwd` would let any directory supply settings to `git --git-dir` |
-| `true`, not `keep` | With `keep`, git warns in each command at another path. The price is one rewrite of the index after each checkout, if git lists any directory, as beside build outputs |
+| `true`, not `keep` | With `keep`, git warns in each command at another path. The price is one rewrite of the index after each checkout, if git lists any directory, as beside build outputs. The server could say `keep` where the paths agree, but git would then not save its listings after a change of the ignore rules |
 
 ## The header
 
@@ -53,3 +56,10 @@ So it writes the path that the tree's hook last reported, or else that of the pr
 
 If an attribute such as `text=auto` could convert a `.gitignore`, git's cache has another id for it than the blob's, so I expected such repositories to list every directory after each checkout.
 I built a table that learned those ids from git's index. Its test passed without it: weir's `info/attributes` turns every conversion off. The table was deleted.
+
+## What remains
+
+A trace of a mounted `git status` of 59 ms on a busy machine gave 16 ms for git's start and configuration, 13 for reading the index, 6 for the hook, 13 for git's two passes over the entries, and 3 for the cache.
+Only the hook and the served file are weir's, and the file has since become cheaper. Neither `core.preloadIndex=false` nor `index.threads=1` changed the total beyond its noise.
+
+A plain one spends 130 of 200 ms in listing directories, on the same machine, so its target of 110 ms cannot be met without the cache.
