@@ -361,6 +361,47 @@ fn landing_at_the_end_of_a_backlog_is_merged_once() {
     );
 }
 
+/// Returns how many tasks land in 30 rounds. In each, `offered_count` fork from the tip, and the leader decides 45.
+fn count_landings_at_fixed_capacity(offered_count: usize) -> usize {
+    let (mut fixture, _) = Fixture::with_root(&[("base", "base")]);
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut landed_count = 0;
+    for round in 0..30 {
+        let tip = fixture.get_tip("main");
+        for index in 0..offered_count {
+            let name = format!("task-{round}-{index}");
+            let path = format!("file-{}", random.random_range(0..2000));
+            let source = fixture.commit(&name, &[tip], &[(&path, &name)]);
+            fixture.submit(source, "main");
+        }
+        fixture.poll();
+        while fixture.host.answers.len() < 45 * (round + 1)
+            && let Some(job) = fixture.host.jobs.pop_front()
+        {
+            fixture.run_job(job);
+            fixture.flush();
+            fixture.poll();
+            while fixture.commit_entry() {
+                landed_count += 1;
+            }
+        }
+    }
+    // The last batch may exceed the capacity.
+    landed_count * 45 * 30 / fixture.host.answers.len()
+}
+
+/// The queue accepts a backlog in which the tasks grow old, so that more of them conflict.
+#[test]
+#[should_panic(expected = "known issue: an overloaded leader lands fewer tasks")]
+fn overload_does_not_lower_the_rate_of_landings() {
+    let [at_capacity, overloaded] = [45, 180].map(count_landings_at_fixed_capacity);
+    assert!(at_capacity > 1000, "{at_capacity} tasks landed");
+    assert!(
+        10 * overloaded >= 9 * at_capacity,
+        "known issue: an overloaded leader lands fewer tasks: {overloaded} against {at_capacity}"
+    );
+}
+
 #[test]
 fn landings_of_one_large_file_repeat_few_merges_and_let_a_small_landing_pass() {
     const LANDING_COUNT: usize = 200;
