@@ -126,8 +126,7 @@ pub(super) fn run_synchronized<T>(
                 return Ok(());
             };
             if access.changes_tree() {
-                let timeout = INDEX_LOCK_TIMEOUT.min(context.get_timeout());
-                (directory.wait_for_index_lock(timeout)).map_err(convert_error)?;
+                wait_for_git_command(directory, access, session, context)?;
             }
             if access != TreeAccess::Overwrite {
                 follow_git(directory, tree, tree_context, session, context)?;
@@ -213,6 +212,31 @@ pub(super) fn run_synchronized<T>(
         session.report_git_error(&error, context);
     }
     result
+}
+
+/// Waits until no git command holds `index.lock`. Fails retryably if that command has made a private commit, since the
+/// caller has checked for those before the wait.
+fn wait_for_git_command(
+    directory: &GitDirectory,
+    access: TreeAccess,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    if directory.wait_for_index_lock(Duration::ZERO).is_ok() {
+        return Ok(());
+    }
+    let find_private_id = || Some(directory.find_private_head_changes().ok()??.git_id);
+    let old_id = find_private_id();
+    directory
+        .wait_for_index_lock(INDEX_LOCK_TIMEOUT.min(context.get_timeout()))
+        .map_err(|error| convert_git_error(error, session.tree_root))?;
+    if access != TreeAccess::Overwrite && find_private_id().is_some_and(|id| Some(id) != old_id) {
+        let message = "git made a commit while this command waited for .git/index.lock";
+        return Err(
+            ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again")
+        );
+    }
+    Ok(())
 }
 
 /// Copies whether `HEAD` is detached from `directory`, if that knows it, to the tree's own state.

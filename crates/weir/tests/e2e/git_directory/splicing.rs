@@ -230,6 +230,30 @@ fn checkout_waits_for_the_lock_of_a_running_git_and_never_deletes_it() {
 }
 
 #[test]
+fn merge_that_waits_for_a_git_commit_leaves_it_on_its_branch() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "first", &["other.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", "--new-branch", "task"]);
+    bob.write_file("library.txt", "private\n");
+    // `git commit --all` holds the lock while this runs.
+    bob.write_file(".git/hooks/pre-commit", "#!/bin/sh\nsleep 2\n");
+    let hook_path = bob.directory.join(".git/hooks/pre-commit");
+    fs::set_permissions(hook_path, fs::Permissions::from_mode(0o755)).unwrap();
+    std::thread::scope(|scope| {
+        let git = scope.spawn(|| bob.try_git("commit --all --message private"));
+        wait_until("git has the lock", || {
+            bob.directory.join(".git/index.lock").exists() || git.is_finished()
+        });
+        assert_ne!(bob.try_json(&["merge", "main"]).exit_status, Some(0));
+    });
+    let outcome = bob.try_json(&["merge", "main"]);
+    outcome.expect_error(1, "uncommitted_changes");
+    assert_eq!(bob.run_git("log -1 --format=%s task"), "private");
+}
+
+#[test]
 fn git_that_locks_the_index_during_a_checkout_does_not_put_the_old_index_back() {
     let (cluster, alice) = start_project();
     let bob = cluster.clone_agent("bob", &["--no-daemon"]);
