@@ -74,6 +74,9 @@ A slower one, such as `grep -r`, leaves a core idle and delays nobody.
 | Together | 3.7 to 4.6 | 4.4 to 5.8 | 4.2 to 5.3 |
 | **In turn** | 1.4 to 2.2 | 4.1 to 5.9 | 2.7 to 4.5 |
 
+The limit first applied only to the search that waits. Beside a ripgrep that never ended, every search of 4,000 files in another tree then took 10.1 to 10.2 s instead of 0.2, and so did a `git diff` of as many.
+So a search that is over 10 s old takes no lease either. A short search still waits for the rest of a younger one.
+
 ## What stands in the way
 
 - **A tree's first search** adds 30,000 requests that come alone, and 65,000 inodes. The leaf's first also decodes every blob, and takes 6.6 to 8.3 s.

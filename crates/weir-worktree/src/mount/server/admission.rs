@@ -10,7 +10,7 @@ const WINDOW_NANOSECONDS: u64 = 10_000_000;
 /// A slower search leaves a core idle, so nobody waits for it.
 const MIN_OPENS_PER_WINDOW: u32 = 150;
 const LEASE_NANOSECONDS: u64 = 3 * WINDOW_NANOSECONDS;
-/// A search that began this long ago waits for no other.
+/// A search that began this long ago waits for no other, and takes no lease: an endless one would delay all that follow.
 const MAX_WAIT_NANOSECONDS: u64 = 10_000_000_000;
 
 /// One tree's state. A race between servers lets both of their searches run until the next window.
@@ -25,12 +25,15 @@ pub(super) struct SearchAdmission {
 impl SearchAdmission {
     /// Returns whether a search that began at `start_time` may open a file at `now`, and if so counts that.
     pub(super) fn admit_open(&mut self, times: &SharedTimes, start_time: u64, now: u64) -> bool {
+        if now.saturating_sub(start_time) > MAX_WAIT_NANOSECONDS {
+            return true;
+        }
         let holder_start_time = times.search_start_time.load(Ordering::Relaxed);
         if now < times.search_lease_end_time.load(Ordering::Relaxed)
             && holder_start_time < start_time
             && holder_start_time != self.leased_start_time
         {
-            return now.saturating_sub(start_time) > MAX_WAIT_NANOSECONDS;
+            return false;
         }
         if now >= self.window_end_time {
             (self.window_end_time, self.window_open_count) = (now + WINDOW_NANOSECONDS, 0);
@@ -77,5 +80,19 @@ mod tests {
         assert_eq!(count_opens([200_000, 50_000], second), [5_000, 20_000]);
         let [_, later_count] = count_opens([50_000; 2], MAX_WAIT_NANOSECONDS + second);
         assert!(later_count > 20_000, "{later_count}");
+    }
+
+    #[test]
+    fn search_older_than_the_limit_delays_no_new_one() {
+        let times = SharedTimes::default();
+        let [mut old_tree, mut new_tree] = [(); 2].map(|()| SearchAdmission::default());
+        let new_start_time = MAX_WAIT_NANOSECONDS + LEASE_NANOSECONDS;
+        for now in (1..new_start_time + LEASE_NANOSECONDS).step_by(50_000) {
+            assert!(old_tree.admit_open(&times, 1, now), "now = {now}");
+            if now >= new_start_time {
+                let is_admitted = new_tree.admit_open(&times, new_start_time, now);
+                assert!(is_admitted, "now = {now}");
+            }
+        }
     }
 }
