@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::ops::Deref;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -22,14 +22,7 @@ pub fn capture_environment(global: &GlobalOptions) -> ApiResult<Environment> {
         .working_directory
         .as_deref()
         .unwrap_or(Path::new("."));
-    replace_dead_mount(directory)?;
-    let working_directory = directory.join(".").canonicalize().map_err(|error| {
-        ApiError::new(
-            ErrorCode::NotFound,
-            format!("cannot enter directory {directory:?}: {error}"),
-        )
-        .with_hint("change to an existing directory, or pass one to `-C`")
-    })?;
+    let working_directory = resolve_directory(directory)?;
     let author = read_variable("WEIR_AUTHOR")?.or_else(|| read_variable("USER").ok()?);
     Ok(Environment {
         working_directory,
@@ -40,19 +33,36 @@ pub fn capture_environment(global: &GlobalOptions) -> ApiResult<Environment> {
     })
 }
 
-/// Mounts the tree of `directory` again, if its server has been killed.
-fn replace_dead_mount(directory: &Path) -> ApiResult<()> {
-    if let Ok(directory) = std::path::absolute(directory)
-        && let Some(root) = find_dead_mount(&directory)
-    {
-        let current_directory = std::env::current_dir();
+/// Returns the canonical path of `directory`, and first mounts its tree again if the server has been killed.
+fn resolve_directory(directory: &Path) -> ApiResult<PathBuf> {
+    let build_error = |error: io::Error| {
+        let hint = match error.kind() {
+            io::ErrorKind::NotConnected if directory.is_relative() => {
+                "the current directory is in a mount whose server has ended; run `cd \"$PWD\"`, or pass an absolute path to `-C`"
+            }
+            _ => "change to an existing directory, or pass one to `-C`",
+        };
+        let message = format!("cannot enter directory {directory:?}: {error}");
+        ApiError::new(ErrorCode::NotFound, message).with_hint(hint)
+    };
+    // The current directory has no path once any process, such as the daemon, has detached its dead mount.
+    let (path, current_directory) = match std::env::current_dir() {
+        Ok(current_directory) => (current_directory.join(directory), Some(current_directory)),
+        Err(_) if directory.is_absolute() => (directory.to_owned(), None),
+        Err(error) => return Err(build_error(error)),
+    };
+    let path = PathBuf::from_iter(path.components());
+    let dead_root = find_dead_mount(&path);
+    if let Some(root) = dead_root {
         restart_mount_server(root)?;
-        // The current directory may have been in the dead mount.
-        if let Ok(path) = current_directory {
-            std::env::set_current_dir(path)?;
-        }
     }
-    Ok(())
+    // The current directory may have been in the dead mount.
+    if let Some(current_directory) = current_directory
+        && (dead_root.is_some() || std::env::current_dir().is_err())
+    {
+        std::env::set_current_dir(current_directory)?;
+    }
+    path.join(".").canonicalize().map_err(build_error)
 }
 
 /// Returns the variable `name` unless it is blank, without the byte order mark and line ending of a file that it

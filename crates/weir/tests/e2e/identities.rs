@@ -289,7 +289,9 @@ fn a_sandbox_outlives_the_mount_of_the_tree_that_holds_its_leaf() {
         .unwrap();
     send_signal(pid, Signal::KILL);
     wait_until("the server has exited", || !is_process_running(pid));
-    host.leaf.run_json(&["daemon", "start"]);
+    // The daemon may detach the dead mount while this command starts, and its current directory then has no path.
+    let root = host.leaf.directory.to_str().unwrap();
+    host.leaf.run_json(&["-C", root, "daemon", "start"]);
     wait_until("the tree is mounted again", || {
         sandbox.try_json("status").exit_status == Some(0)
     });

@@ -412,6 +412,28 @@ fn sandbox_leaves_it_to_the_daemon_to_replace_a_killed_server() {
     assert_eq!(agent.read_file("file"), "new");
 }
 
+#[test]
+fn a_command_in_a_replaced_mount_says_how_to_enter_the_new_one() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (_leaf, agent) = add_mounted_tree(&cluster);
+    let weir = env!("CARGO_BIN_EXE_weir");
+    let output = run_script(
+        &agent,
+        &format!(
+            r#"kill -KILL $(cat .weir/mount/server.pid)
+            while stat -f . >/dev/null 2>&1; do sleep 0.02; done
+            "{weir}" -C "$PWD" status
+            "{weir}" status 2>&1 && exit 1
+            cd "$PWD"
+            "{weir}" status"#
+        ),
+    );
+    assert!(output.contains(r#"run `cd "$PWD"`"#), "{output}");
+}
+
 /// Stores `text`, which has the file's length, through a mapping that is not synced.
 fn store_through_mapping(agent: &Agent, path: &str, text: &str) -> MmapMut {
     let file = File::options()
