@@ -1,5 +1,6 @@
 //! The client's end of a connection to the daemon. It needs no runtime, TLS or store.
 
+use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ use super::protocol::{
 };
 use super::sandbox_client::{ACKNOWLEDGE_OPERATION, Acknowledgement};
 use super::transport::{Transport, connect_to_daemon, is_denied};
-use super::upgrade::{is_daemon_being_replaced, replace_daemon};
+use super::upgrade::{is_leaf_reserved, replace_daemon, try_reserve_leaf};
 
 /// The least silence after which a daemon counts as paused, however small `--timeout` is.
 const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
@@ -52,6 +53,10 @@ pub(crate) struct DaemonClient {
     daemon: Option<PeerCredentials>,
     /// Whether this process is to be the daemon, so that it stops an older one itself.
     is_new_daemon: bool,
+    /// Whether this client takes the leaf's lock before other commands. Polling is not fair, so a stream of commands
+    /// could otherwise keep the daemon from starting.
+    has_priority: bool,
+    reservation: Option<File>,
 }
 
 /// The outcome of one attempt to send a request.
@@ -81,6 +86,8 @@ impl DaemonClient {
             connection: None,
             daemon: None,
             is_new_daemon: false,
+            has_priority: false,
+            reservation: None,
         }
     }
 
@@ -88,6 +95,14 @@ impl DaemonClient {
     pub(super) fn for_new_daemon(self) -> Self {
         DaemonClient {
             is_new_daemon: true,
+            ..self.with_priority()
+        }
+    }
+
+    /// Returns a client that, once it finds no daemon, keeps other commands from the leaf's lock until it is dropped.
+    pub(super) fn with_priority(self) -> Self {
+        DaemonClient {
+            has_priority: !self.location.is_sandboxed,
             ..self
         }
     }
@@ -138,10 +153,15 @@ impl DaemonClient {
             match delivery {
                 Delivery::Finished(output) => return Ok(Dispatch::Finished(output)),
                 Delivery::Outdated(release) => self.replace_outdated_daemon(release)?,
+                Delivery::NotStarted if self.has_priority && self.reservation.is_none() => {
+                    self.reservation = try_reserve_leaf(&self.location);
+                }
                 Delivery::NotStarted | Delivery::Denied(_) => {}
             }
             if !self.location.is_sandboxed
-                && (self.is_new_daemon || !is_daemon_being_replaced(&self.location))
+                && (self.is_new_daemon
+                    || self.reservation.is_some()
+                    || !is_leaf_reserved(&self.location))
                 && let Some(lock) = LeafLock::try_acquire(&self.location.leaf_directory)?
             {
                 return Ok(Dispatch::Locked(lock));
@@ -242,6 +262,8 @@ impl DaemonClient {
     fn replace_outdated_daemon(&mut self, release: Release) -> ApiResult<()> {
         if !self.is_new_daemon {
             self.connection = None;
+            // `replace_daemon` takes the same lock.
+            self.reservation = None;
             let daemon = self.daemon.expect("a daemon has answered");
             return replace_daemon(&self.location, &self.context, daemon, release);
         }

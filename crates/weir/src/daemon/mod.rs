@@ -49,12 +49,13 @@ pub(crate) fn run_command(command: DaemonCommand, context: &CommandContext) -> A
         Location::find_leaf(&location.tree_root, "daemon run")?;
     }
     let client = DaemonClient::new(&location, context);
-    let client = match command {
+    let mut client = match command {
         DaemonCommand::Run => client.for_new_daemon(),
-        _ => client,
+        _ => client.with_priority(),
     };
-    match (command, query_daemon(client, context)?) {
+    match (command, query_daemon(&mut client, context)?) {
         (DaemonCommand::Run, Dispatch::Locked(lock)) => {
+            drop(client);
             server::run_daemon(&location, lock, context)
         }
         (DaemonCommand::Run, Dispatch::Finished(DaemonStatus { pid, .. })) => {
@@ -66,6 +67,7 @@ pub(crate) fn run_command(command: DaemonCommand, context: &CommandContext) -> A
         (_, Dispatch::Locked(lock)) => {
             drop(lock);
             start_daemon(&location, context)?;
+            drop(client);
             let Dispatch::Finished(status) = query_or_lock(&location, context)? else {
                 let message = "the daemon exited right after it had started";
                 return Err(ApiError::new(ErrorCode::Unavailable, message)
@@ -81,11 +83,11 @@ pub(crate) fn query_or_lock(
     location: &Location,
     context: &weir_lib::Context,
 ) -> ApiResult<Dispatch<DaemonStatus>> {
-    query_daemon(DaemonClient::new(location, context), context)
+    query_daemon(&mut DaemonClient::new(location, context), context)
 }
 
 fn query_daemon(
-    mut client: DaemonClient,
+    client: &mut DaemonClient,
     context: &weir_lib::Context,
 ) -> ApiResult<Dispatch<DaemonStatus>> {
     let request = Request {

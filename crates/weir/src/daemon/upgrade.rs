@@ -42,8 +42,15 @@ fn get_lock_path(location: &Location) -> PathBuf {
     location.leaf_directory.join("upgrade.lock")
 }
 
-/// Whether a command is replacing the daemon, so that the leaf's lock is free only for the new one.
-pub(super) fn is_daemon_being_replaced(location: &Location) -> bool {
+/// Keeps other commands from taking the leaf's lock until the result is dropped. Returns `None` if another process does
+/// that, or the file cannot be created.
+pub(super) fn try_reserve_leaf(location: &Location) -> Option<File> {
+    let file = File::create(get_lock_path(location)).ok()?;
+    file.try_lock().is_ok().then_some(file)
+}
+
+/// Whether a command is starting or replacing the daemon, so that the leaf's lock is free only for the new one.
+pub(super) fn is_leaf_reserved(location: &Location) -> bool {
     File::open(get_lock_path(location))
         .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
@@ -59,7 +66,7 @@ pub(super) fn replace_daemon(
     let environment = match read_environment(daemon) {
         Ok(Some(environment)) => environment,
         Ok(None) => return Ok(()),
-        Err(_) if is_daemon_being_replaced(location) => return Ok(()),
+        Err(_) if is_leaf_reserved(location) => return Ok(()),
         Err(error) => return Err(build_sandbox_error(release, &error)),
     };
     let lock_path = get_lock_path(location);

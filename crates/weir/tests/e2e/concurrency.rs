@@ -1,10 +1,14 @@
 //! Many agents at once.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
+use weir_lib::location::LeafLock;
+
+use crate::support::hubs::ChildProcess;
+use crate::support::{Agent, Cluster, Signal, collect_field, get_string, send_signal, wait_until};
 
 fn run_in_parallel<T: Send>(count: usize, task: impl Fn(usize) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
@@ -187,6 +191,27 @@ fn retried_commits_arrive_while_the_daemon_is_stopped_killed_and_started() {
         commits.iter().flatten().count(),
         "no retry made a second commit"
     );
+}
+
+#[test]
+fn later_commands_do_not_take_the_leaf_before_a_waiting_daemon_start() {
+    let cluster = Cluster::start(2);
+    let leaf = cluster.clone_agent("leaf", &[]);
+    leaf.run_json(&["daemon", "stop"]);
+    let leaf_directory = leaf.directory.join(".weir");
+    let leaf_lock = LeafLock::try_acquire(&leaf_directory).unwrap().unwrap();
+    let mut starter = ChildProcess::spawn(&mut leaf.build_command(&["daemon", "start"]));
+    wait_until("`daemon start` waits for the leaf", || {
+        File::open(leaf_directory.join("upgrade.lock"))
+            .is_ok_and(|file| file.try_lock_shared().is_err())
+    });
+    send_signal(starter.0.id(), Signal::STOP);
+    drop(leaf_lock);
+    leaf.try_json(&["status", "--timeout", "0.2"])
+        .expect_error(4, "timeout");
+    send_signal(starter.0.id(), Signal::CONT);
+    leaf.run_json(&["status"]);
+    assert!(starter.0.wait().unwrap().success());
 }
 
 /// Commits and pushes until `is_finished`, repeating a command while it ends with exit status 4. Returns each id with
