@@ -28,9 +28,31 @@ The third and fourth were found by reading, and confirmed in virtual time. The r
 
 The last three rows are one run each, on a machine with a load average of 100 to 220 whose disk served builds too. The later build also has git's untracked cache and other work, so they show only that the collapse is gone.
 
+## The full size
+
+These are two leaves of 500 trees and 60,000 files, each on 14 cores of an idle machine with Linux 6.18, for 30 s after a warm-up of 15. [The command](../../docs/performance/mounted-trees.md#1000-agents-on-32-cores) takes 134 to 153 s,
+so only three of six planned runs fitted into the time on that machine. They ran in this order, with different seeds, and none had a failure or a violation. Both builds have all the changes above, and one run cannot show a gain between them.
+
+| ms, p50 / p99 | 29c7fd58 | c4165b8b | 29c7fd58 |
+|---|---|---|---|
+| Handoffs; the set-up | 781; 68 s | 703; 61 s | 690; 64 s |
+| **Handoff** | 199 / 528 | 159 / 266 | 178 / 338 |
+| `git_status` | 45 / 84 | 39 / 67 | 42 / 82 |
+| `checkout.git` | 36 / 149 | 28 / 61 | 32 / 84 |
+| `commit.git` | 22 / 129 | 18 / 42 | 20 / 54 |
+| `read` | 22 / 56 | 17 / 44 | 19 / 48 |
+| `commit.scan` | 16 / 62 | 15 / 42 | 17 / 55 |
+| `checkout.wait` | 9 / 58 | 7 / 23 | 8 / 36 |
+| `commit.durable` | 4 / 20 | 3 / 11 | 4 / 17 |
+| The slowest 1%: their mean, and the machine's waits for a core and for the disk meanwhile | 600; 181; 111 | 305; 87; 39 | 367; 78; 166 |
+| A daemon's cores and MB | 2.2; 904 | 1.7; 878 | 2.1; 903 |
+
 ## What stands in the way
 
-**The target is not met, and the full size has not run since these changes.** The later run waits for the disk: one fsync of a tree's journal took 33 ms at p50, tasks waited for I/O 59% of the time, and a daemon used one core.
+**The target is missed in all three runs.** git's three stages are 53 to 55% of a handoff, while the hubs' acknowledgement is 1% and the wait for the manifest 5 to 6%.
+The slower runs differ most in the updates of `.git` and in the wait for the disk. A checkout changed only about 500 files at p50, and a longer run, whose trees fall further behind, would change more.
+
+The earlier run with 3,000 files, on a busy machine, waited for the disk: one fsync of a tree's journal took 33 ms at p50, tasks waited for I/O 59% of the time, and a daemon used one core.
 By strace, a `commit --push` makes 10 fsyncs and a checkout 5, and the maintenance of git's packs adds 6 to each. With task starts, 1,000 agents need about 1,000 a second.
 By calculation, they also replace git's index of 6 MB over 50 times a second, and the kernel writes back each that lives for 30 s. `.git` is derived, so its fsyncs are the ones to remove or to batch across trees.
 At 12 descriptors for each connected tree, a limit of 20,000 allows about 1,600.
