@@ -102,11 +102,12 @@ impl Leaf {
         )
     }
 
-    /// Says that `branch` may be outdated if the leaf has found no better hub than one that lags or is cut off.
-    pub(crate) fn report_stale_hub(&self, branch: &str, context: &Context) {
+    /// Says that `subject`, such as a branch, may be outdated if the leaf has found no better hub than one that lags or
+    /// is cut off.
+    pub(crate) fn report_stale_hub(&self, subject: &str, context: &Context) {
         if self.node.shared().is_hub_stale() {
             context.report_notice(&escape_text(&format!(
-                "{branch} may be outdated on this leaf: its hub lags or is cut off, and no other hub has answered"
+                "{subject} may be outdated on this leaf: its hub lags or is cut off, and no other hub has answered"
             )));
         }
     }
