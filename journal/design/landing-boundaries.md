@@ -53,3 +53,10 @@ ends a protection that 0.5.0 stored under such a name.
 
 The leader only logged why it left a head, and for a push to 0.4.0 it blamed a revoked token although the name's valid one may have pushed. 0.4.0 recorded only the name, so no rule can land that head safely.
 The branch's queue keeps each cause, and `branch protect` asks for them after the adoption. Repeating each landing with the administrator's token would have needed no new request, but would land what the policy had refused.
+
+Under load, `branch protect` once listed its own tip as a fork. There were two causes:
+
+- A hub returns the leader's records once two hubs have stored them, and its queries read them one flush later. The command listed the heads in between. With `fdatasync` delayed by 150 ms, it
+  omitted a fork. It now waits until the hub shows the confirmed tip or a descendant. Waiting for an equal tip might never end on a busy branch, and holding every client's response until
+  the hub shows its records would add a flush to each landing and pull.
+- A page of heads read the branch's record once for the tip, and again for each head's `fork`. A first tip that was stored between the reads was listed as a fork, also by `weir heads`. A page now takes both from one read.

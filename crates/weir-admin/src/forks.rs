@@ -4,10 +4,13 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use weir_format::Id;
-use weir_lib::{ApiError, ApiResult, ErrorCode, HeadsQuery, PageRequest, Queries};
+use weir_lib::{
+    ApiError, ApiResult, ErrorCode, HeadsQuery, HubClient, LogQuery, PageRequest, Queries,
+};
 use weir_node::NodeError;
 use weir_protocol::{
-    BranchRequest, BranchResponse, HubAddress, LandingKind, LandingOutcome, LandingRequest,
+    BranchRecord, BranchRequest, BranchResponse, HubAddress, LandingKind, LandingOutcome,
+    LandingRequest,
 };
 
 use super::directory::ClusterDirectory;
@@ -38,22 +41,38 @@ pub(super) fn list_forks(
             format!("{} is unreachable", hub.name),
         )
     };
-    let tip = call_hub_while_reachable(config, hub, timeout, async |client| {
+    let record = call_hub_while_reachable(config, hub, timeout, async |client| {
         loop {
             let response = client.ask_leader(BranchRequest::ConfirmTips).await?;
             let BranchResponse::ConfirmedTips(records) = response else {
                 return Ok(None);
             };
-            let record = records.iter().find(|record| record.branch == branch);
-            if !record.is_some_and(|record| record.is_adopting) {
-                return Ok(record.and_then(|record| record.get_tip()));
+            let record = records.into_iter().find(|record| record.branch == branch);
+            if !record.as_ref().is_some_and(|record| record.is_adopting) {
+                return Ok(record);
             }
             tokio::time::sleep(ADOPTION_POLL_INTERVAL).await;
         }
     })?
     .ok_or_else(make_hub_error)?;
 
+    let Some(record) = record.filter(BranchRecord::is_protected) else {
+        return Ok((None, Vec::new()));
+    };
+    let tip = record.get_tip();
+
+    // A hub returns the leader's records before its queries read them.
     let client = connect_as_admin(cluster, hub)?;
+    while !is_record_shown(&client, &record)? {
+        if Instant::now() >= deadline {
+            let message = format!(
+                "{} does not show the newest tip of {branch:?} yet",
+                hub.name
+            );
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        std::thread::sleep(ADOPTION_POLL_INTERVAL);
+    }
     let query = HeadsQuery {
         branch: Some(branch.to_owned()),
         open: true,
@@ -101,4 +120,42 @@ pub(super) fn list_forks(
         Ok::<_, NodeError>(forks)
     })?;
     Ok((tip, forks.ok_or_else(make_hub_error)?))
+}
+
+/// Returns whether the hub of `client` lists heads by the protected `record`, or by a later record of its branch.
+fn is_record_shown(client: &HubClient, record: &BranchRecord) -> ApiResult<bool> {
+    let branches = client.list_branches()?.branches;
+    let Some(shown) = branches.iter().find(|shown| shown.name == record.branch) else {
+        return Ok(false);
+    };
+    match (record.get_tip(), shown.tip) {
+        // Without a tip, the policy decides whether a head is a fork.
+        (None, None) => Ok(shown.allowed_tokens == record.policy.allowed_tokens()
+            && shown.required_checks == record.policy.required_checks()),
+        (None, Some(_)) => Ok(true),
+        (Some(_), None) => Ok(false),
+        (Some(tip), Some(shown_tip)) => {
+            Ok(tip == shown_tip || is_ancestor(client, tip, shown_tip)?)
+        }
+    }
+}
+
+/// Returns whether `id`, which is visible on the hub of `client`, descends from `ancestor`.
+fn is_ancestor(client: &HubClient, ancestor: Id, id: Id) -> ApiResult<bool> {
+    let query = LogQuery {
+        start: Some(ancestor),
+        exclude: Some(id),
+        ..LogQuery::default()
+    };
+    let request = PageRequest {
+        limit: Some(1),
+        cursor: None,
+    };
+    match client.list_manifests(&query, &request) {
+        Ok(page) => Ok(page.manifests.is_empty()),
+        Err(error) if matches!(error.code, ErrorCode::NotVisible | ErrorCode::UnknownId) => {
+            Ok(false)
+        }
+        Err(error) => Err(error),
+    }
 }

@@ -54,11 +54,12 @@ pub(super) fn read_heads_page(
         .as_deref()
         .map(weir_format::validate_literal_branch)
         .transpose()?;
-    let mut tips = match &query.branch {
+    // Each record is read once. A second read could return a first tip, which the page would then list as a fork.
+    let records = match &query.branch {
         Some(branch) => Vec::from_iter(read_branch_record(store, branch)?),
         None => list_branch_records(store)?,
     };
-    tips.retain(|record| record.get_tip().is_some());
+    let tips = Vec::from_iter(records.iter().filter(|record| record.get_tip().is_some()));
     let mut tip_index = tips.partition_point(|record| record.branch <= cursor.last_tip_branch);
     let mut leaves = Vec::new();
     let mut heads = Vec::<Head>::new().into_iter().peekable();
@@ -86,20 +87,19 @@ pub(super) fn read_heads_page(
                 details: None,
             }
         } else if let Some(head) = heads.next() {
-            let tip = tips[..tip_index]
-                .last()
-                .filter(|tip| tip.branch == head.branch)
-                .and_then(BranchRecord::get_tip);
-            if !is_listed(store, &head, tip)? {
+            let record = records
+                .binary_search_by(|record| record.branch.cmp(&head.branch))
+                .ok()
+                .map(|index| &records[index]);
+            if !is_listed(store, &head, record.and_then(BranchRecord::get_tip))? {
                 cursor.last_head = Some(head.id);
                 continue;
             }
-            let record = read_branch_record(store, &head.branch)?;
             HeadRecord {
                 id: head.id,
                 branch: head.branch,
                 closed: head.closed,
-                fork: record.is_some_and(|record| record.are_heads_forks()) && !head.closed,
+                fork: record.is_some_and(BranchRecord::are_heads_forks) && !head.closed,
                 details: None,
             }
         } else {

@@ -172,6 +172,44 @@ fn tag_is_listed_only_once_its_commit_is_visible() {
 }
 
 #[test]
+fn first_tip_that_is_stored_during_a_listing_is_not_a_fork() {
+    use weir_protocol::{BranchRecord, BranchState};
+
+    let mut node = Node::new();
+    let tip = build_empty_manifest("release", &[], 0);
+    node.add_manifests([&tip]);
+    let Node { writer, queries } = &mut node;
+    let query = HeadsQuery {
+        branch: Some("release".to_owned()),
+        ..HeadsQuery::default()
+    };
+    let states = [BranchState::AwaitingFirstTip, BranchState::Tip(tip.id())];
+    std::thread::scope(|scope| {
+        let writer_thread = scope.spawn(|| {
+            for state in states.into_iter().cycle().take(4000) {
+                let record = BranchRecord {
+                    branch: "release".to_owned(),
+                    position: Default::default(),
+                    state,
+                    policy: Default::default(),
+                    is_adopting: false,
+                    former_tip: None,
+                };
+                let mut value = vec![1];
+                record.write_to(&mut value);
+                writer.set_metadata("branch/release", value.into()).unwrap();
+                writer.flush().unwrap();
+            }
+        });
+        while !writer_thread.is_finished() {
+            let page = queries.list_heads(&query, &PageRequest::default()).unwrap();
+            let heads = Vec::from_iter(page.leaves.iter().map(|head| (head.id, head.fork)));
+            assert_eq!(heads, [(tip.id(), false)]);
+        }
+    });
+}
+
+#[test]
 fn every_page_size_gives_the_same_list() {
     for seed in 0..4 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);

@@ -1,6 +1,7 @@
 //! What one landing consists of, which branch names select its target, and how it is cancelled.
 
 use crate::landing::{commit_task, list_main_files, start_repository};
+use crate::stalls::inject_fault;
 use crate::support::{Agent, Cluster, collect_field, get_string};
 
 fn commit_file(agent: &Agent, path: &str) -> String {
@@ -136,4 +137,32 @@ fn protect_lists_each_head_that_stays_a_fork_with_its_reason() {
         reason.contains("conflicts") && reason.contains("version"),
         "{reason}"
     );
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_protect_lists_forks_by_its_tip_on_slow_disks() {
+    let cluster = Cluster::start(2);
+    let agent = start_repository(&cluster);
+    let branches = ["release-1", "release-2", "release-3"];
+    let heads = branches.map(|branch| {
+        agent.run_json(&["checkout", "main"]);
+        let base = commit_task(&agent, branch, "version", "0");
+        ["1", "2"].map(|content| {
+            agent.run_json(&["checkout", &base]);
+            agent.write_file("version", content);
+            agent.commit_and_push(content)
+        })
+    });
+    // A hub shows a record one flush after it has returned that record to the command.
+    let _tracers =
+        ["hub-1", "hub-2"].map(|hub| inject_fault(&cluster, hub, "fdatasync", "delay_enter=150ms"));
+    for (branch, [fork, tip]) in branches.into_iter().zip(heads) {
+        let result = cluster
+            .run_admin_command(&["branch", "protect", branch])
+            .expect_json();
+        assert_eq!(result["tip"], tip, "{result}");
+        assert_eq!(result["forks"][0]["id"], fork, "{result}");
+        assert_eq!(collect_field(&result["forks"], "id"), [fork], "{result}");
+    }
 }
