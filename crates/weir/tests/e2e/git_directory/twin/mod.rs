@@ -76,3 +76,10 @@ fn rebase_back_from_the_history_of_another_tree_replays_no_landing() {
     let result = Episode::start(&list_clone_options(seed, false)).run(&generate_steps(seed));
     assert_eq!(result, Ok(()));
 }
+
+#[test]
+fn main_is_the_fork_point_on_a_branch_from_the_middle_of_a_landed_task() {
+    let seed = 921_779;
+    let result = Episode::start(&list_clone_options(seed, false)).run(&generate_steps(seed));
+    assert_eq!(result, Ok(()));
+}

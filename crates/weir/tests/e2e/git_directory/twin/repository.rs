@@ -75,7 +75,11 @@ impl Twin {
     /// Moves the branch to `id`, and `main` to the newest landing in it.
     pub(super) fn move_head(&self, id: &str) {
         self.tree.run_git(&format!("reset --hard {id}"));
-        let base_id = (self.tree).run_git(&format!("merge-base HEAD {}", self.tip_id));
+        // The merge base with the tip can be a commit of a landed task, which `main` never pointed to.
+        let ancestor_ids = self.tree.run_git("rev-list HEAD");
+        let tip_ids = (self.tree).run_git(&format!("rev-list --first-parent {}", self.tip_id));
+        let base_id = tip_ids.split(' ').find(|id| ancestor_ids.contains(id));
+        let base_id = base_id.expect("HEAD contains the root");
         self.tree
             .run_git(&format!("update-ref refs/heads/main {base_id}"));
     }
