@@ -8,10 +8,10 @@ use std::time::{Duration, SystemTime};
 use super::{GitUser, land_task, list_changed_paths, start_project, start_task};
 use crate::support::{Agent, can_mount_trees, wait_until};
 
-const TREE_PACKS: &str = ".git/objects/pack";
-const SHARED_PACKS: &str = ".weir/git-packs";
+pub(crate) const TREE_PACKS: &str = ".git/objects/pack";
+pub(crate) const SHARED_PACKS: &str = ".weir/git-packs";
 
-fn list_packs(directory: &Path) -> Vec<PathBuf> {
+pub(crate) fn list_packs(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path());
