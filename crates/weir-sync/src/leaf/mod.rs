@@ -278,6 +278,16 @@ impl Leaf {
                     self.set_upstream_state(id, welcome.state, welcome.is_lagging);
                 }
             }
+            Message::Fetch {
+                request_id,
+                references,
+            } => crate::replication::serve_fetch(
+                &mut self.replica,
+                id,
+                request_id,
+                references,
+                Vec::new(),
+            ),
 
             _ if !is_upstream => self.replica.refuse_message(id),
             Message::Progress(progress) => {

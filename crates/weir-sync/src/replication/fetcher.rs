@@ -15,7 +15,7 @@ use crate::{ConnectionId, Message};
 /// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
 ///
 /// So does a deferred manifest if the receiver `is_scoped`: that would exempt its absent parents and show it, and no
-/// hub could ever acknowledge a commit on it. So does an artifact that `is_unpublished` by another identity (I16).
+/// hub could ever acknowledge a commit on it. So does an artifact that `is_unpublished`: by another identity (I16), or until its push.
 fn read_artifacts(
     store: &Store,
     request_id: u64,
@@ -107,11 +107,13 @@ pub(super) fn verify_reply(
     }
 }
 
-pub(super) fn serve_fetch(
+/// Answers a fetch of `references`. The artifacts `pending_ids` count as not found, because a push will bring them.
+pub(crate) fn serve_fetch(
     replica: &mut Replica,
     id: ConnectionId,
     request_id: u64,
     references: Vec<Reference>,
+    pending_ids: Vec<Id>,
 ) {
     let reference_count = references.len() as u64;
     if let Err(error) =
@@ -135,7 +137,7 @@ pub(super) fn serve_fetch(
             &references,
             budget_bytes,
             is_scoped,
-            |id| shared.is_withheld(id, identity),
+            |id| pending_ids.contains(&id) || shared.is_withheld(id, identity),
         )?;
         if !is_scoped {
             return Ok(Output::ReplyRead {

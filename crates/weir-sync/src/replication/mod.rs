@@ -25,6 +25,7 @@ pub(crate) use self::batch_repair::BatchRepair;
 pub(crate) use self::destroyed_bases::{DeltaFilter, DestroyedBases};
 use self::digest::DigestChecker;
 pub(crate) use self::fetched_records::store_fetched;
+pub(crate) use self::fetcher::serve_fetch;
 use self::missing_artifacts::MissingArtifactFetcher;
 pub(crate) use self::missing_artifacts::{AbsentReferences, FetchTarget};
 pub(crate) use self::receiver::{Receiver, find_absent_bases, has_base};
@@ -188,10 +189,13 @@ impl Replication {
                 .feed
                 .set_interval(id, Duration::from_millis(interval_milliseconds.into())),
             Message::Unsubscribe if is_client => replica.unsubscribe_from_feed(id),
+            // A leaf's outbox answers its hub.
             Message::Fetch {
                 request_id,
                 references,
-            } => fetcher::serve_fetch(replica, id, request_id, references),
+            } if replica.is_hub() || is_client => {
+                serve_fetch(replica, id, request_id, references, Vec::new())
+            }
             Message::Artifacts {
                 request_id,
                 searched_count,

@@ -165,3 +165,41 @@ fn a_wrong_hash_rejects_the_whole_push_and_a_malformed_frame_ends_the_connection
         ErrorCode::InvalidInput
     );
 }
+
+#[test]
+fn a_commit_keeps_its_pusher_if_its_child_overtakes_its_rejected_push() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_leaf("leaf", "hub-a");
+    let root_id = cluster.commit("leaf", "task", &[]);
+    cluster.push("leaf");
+
+    // Each push of the parent is rejected, until its backoff exceeds the delay of the hub's fetch.
+    let direction = ("leaf".to_owned(), "hub-a".to_owned());
+    cluster.network.blocked.insert(direction.clone());
+    let parent_id = cluster.commit("leaf", "task", &[root_id]);
+    let mut frame = Vec::new();
+    Message::Rejected {
+        request_id: 2,
+        error: weir_sync::SyncError::new(ErrorCode::Overloaded, "the backlog is full"),
+    }
+    .write_frame(&mut frame);
+    for _ in 0..100 {
+        cluster.network.drop_packets("leaf", "hub-a");
+        cluster
+            .network
+            .inject_frames("hub-a", "leaf", frame.clone().into());
+        cluster.run_for(seconds(0.01));
+    }
+    cluster.network.drop_packets("leaf", "hub-a");
+    cluster.network.blocked.remove(&direction);
+
+    let child_id = cluster.commit("leaf", "task", &[parent_id]);
+    assert!(cluster.wait_until_visible("hub-b", child_id) < seconds(0.3));
+    cluster.push("leaf");
+    for hub in ["hub-a", "hub-b"] {
+        let store = cluster.get_store(hub);
+        let expected_pusher = store.find_pusher(root_id).unwrap();
+        assert!(expected_pusher.is_some());
+        assert_eq!(store.find_pusher(parent_id).unwrap(), expected_pusher);
+    }
+}

@@ -8,6 +8,7 @@ mod blocked;
 mod coverage;
 mod damage;
 mod epoch;
+mod fetches;
 mod loading;
 mod ownership;
 mod sending;
@@ -87,6 +88,8 @@ struct Write {
     damage: Option<Damage>,
     /// Whether the hub last rejected it for a missing reference or delta base.
     lacks_dependency: bool,
+    /// Whether its last attempt failed with an error that is not retryable.
+    is_refused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -145,6 +148,7 @@ impl Outbox {
                 rejection_count: 0,
                 damage: None,
                 lacks_dependency: false,
+                is_refused: false,
             },
         );
         self.lanes[lane as usize].unsent.insert(sequence);
@@ -345,6 +349,10 @@ impl Outbox {
             Message::Rejected { request_id, error } => {
                 self.handle_rejected(replica, request_id, error)
             }
+            Message::Fetch {
+                request_id,
+                references,
+            } => self.handle_fetch(replica, connection, request_id, references),
             Message::Absent {
                 request_id,
                 references,

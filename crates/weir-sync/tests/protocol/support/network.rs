@@ -189,6 +189,15 @@ impl Network {
         self.transmit(socket, Packet::Data(frames));
     }
 
+    /// Discards the packets from `sender` that `receiver` has not received yet.
+    pub(crate) fn drop_packets(&mut self, sender: &str, receiver: &str) {
+        for ((socket, name), pipe) in &mut self.pipes {
+            if socket.0 == receiver && name == sender {
+                pipe.packets.clear();
+            }
+        }
+    }
+
     /// Sends `frames` on the first connection between two nodes, as if `sender` had.
     pub(crate) fn inject_frames(&mut self, sender: &str, receiver: &str, frames: Bytes) {
         let sockets = self
