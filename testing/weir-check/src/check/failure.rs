@@ -10,10 +10,20 @@ use crate::record::{Event, Fault, Record, Time};
 const MAX_UNEXPLAINED_FAILURE_COUNT: usize = 10;
 
 /// Requires that retryable failures stop within P5's limit of the last fault. A fault lasts until the next fault record
-/// if that is a heal or a recovery, and otherwise ends at once.
+/// if that is a heal or a recovery, and otherwise ends at once. For a stopped hub alone, it lasts until the checker has read
+/// its disk, since the hub is started only then.
 fn check_failures_end(history: &History, report: &mut Report) {
     let mut last_fault_time = history.records.first().map_or(0, |record| record.end);
     let mut failure_counts: BTreeMap<(Time, &String), usize> = BTreeMap::new();
+    let inspections = Vec::from_iter(history.records.iter().filter_map(|record| {
+        let Event::Disk { node, .. } = &record.event else {
+            return None;
+        };
+        Some((node, record.start..=record.end + CONVERGENCE_LIMIT))
+    }));
+    let follows_inspection = |node: &String, time: Time| {
+        (inspections.iter()).any(|(name, period)| *name == node && period.contains(&time))
+    };
     for record in &history.records {
         match &record.event {
             Event::Fault { kind, .. } => {
@@ -27,6 +37,7 @@ fn check_failures_end(history: &History, report: &mut Report) {
                 is_retryable: true,
                 ..
             } if record.start > last_fault_time + CONVERGENCE_LIMIT
+                && !follows_inspection(node, record.start)
                 && history.nodes.get(node).is_none_or(|node| !node.is_removed) =>
             {
                 *failure_counts.entry((last_fault_time, node)).or_default() += 1;

@@ -282,3 +282,39 @@ fn retryable_failures_must_end_after_the_last_fault() {
     );
     assert_violations(build_failures(61_000).chain([heal]), &[]);
 }
+
+#[test]
+fn an_inspection_of_a_disk_explains_only_the_failures_of_its_hub() {
+    let has_endless_retries = |node: &str, start: Time| {
+        let failure = Event::Failure {
+            node: node.into(),
+            request: "push".into(),
+            code: "transport".into(),
+            message: String::new(),
+            is_retryable: true,
+        };
+        let failures = (start..start + 11).map(|time| (time, failure.clone()));
+        let inspection = Record {
+            start: 1000,
+            end: 90_000,
+            event: Event::Disk {
+                node: "hub-1".into(),
+                whole: Vec::new(),
+                incomplete: Vec::new(),
+            },
+        };
+        let records = build_history()
+            .into_iter()
+            .chain(failures)
+            .map(|(time, event)| Record {
+                start: time,
+                end: time,
+                event,
+            });
+        let report = check_records(records.chain([inspection]).collect(), 0);
+        report.violations.contains_key("interface.endless_retries")
+    };
+    assert!(!has_endless_retries("hub-1", 70_000));
+    assert!(has_endless_retries("hub-2", 70_000));
+    assert!(has_endless_retries("hub-1", 151_000));
+}
