@@ -18,6 +18,20 @@ the extra batches was not measured.
 If two tokens push the same manifest to two hubs at once, every replica names [the earlier](../bugs/replication/replicas-disagree-on-pusher.md). A scoped leaf
 receives no batches, and so no names.
 
+## A parent that its hub fetched
+
+The history checker, on a loaded machine, found one commit in 13,325 for which no hub named a token. The hub's log had the push of its child first, and then the commit as a fetched artifact from its own tree's token.
+The later push added nothing. A protocol test gets that order by rejecting the parent's push until its backoff exceeds the hub's delay of 100 ms before a fetch.
+
+| Option | Result |
+|---|---|
+| Name the token that supplies a fetched manifest | Wrong: a leaf also supplies other tokens' commits |
+| Store a pushed manifest again if it has no pusher | Wrong: `weir tag` would claim old commits |
+| Remember the supplier on the hub until it pushes | Lost in a failover |
+| **The leaf answers not found, and pushes the manifest at once** | Chosen |
+
+The leaf still supplies a manifest whose write is refused, damaged, on the bulk lane or behind a full window, because its push might come late or never. Such a commit can still have no pusher.
+
 ## The busiest tokens
 
 A counter for each token would give Prometheus 3,000 series on each of 12 hubs, and counters for only the current top ten would restart
