@@ -69,3 +69,10 @@ git rewrites an index whose mtime is in the same second as an entry's, for about
 | **Date the index ahead if every ctime is of an earlier second** | Chosen. Any edit then changes a ctime. A mounted checkout gives its files such a ctime; a plain one cannot, and keeps the rewrite |
 
 That needs `core.trustCtime`, so the user's `false` turns it off. It also needs a new inode for a file that `weir restore` replaces within the same second, which I found by reading the server's reuse of nodes.
+
+## git before 2.43
+
+A sandbox test failed in 4 of 49 runs, because `git diff HEAD` showed every file as deleted. Its git was 2.39.5, which reads uninitialized stat data for the entries that a hook has not named
+(git's commit 6a044a2048 fixes that). Without weir, a hook that names nothing gave 10 wrong diffs in 150, and none for `git status`, `git diff` or `git diff --cached`. git 2.47 and 2.56 gave none in 100.
+
+The hook now runs `git version`, and names every path to an older git. It skips that process for `git status` and `git ls-files`. In a tree of weir, git 2.39.5 gave 11 wrong diffs in 200 before that, and none after. The cost to other commands has not been measured.

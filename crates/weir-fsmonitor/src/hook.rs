@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::{env, fs, io, sync, thread};
 
 use crate::index::{CachedPaths, has_leading_tree_extension};
@@ -17,6 +17,9 @@ use crate::protocol::{REPLY_TIMEOUT, Reply, Request, SOCKET_NAME, encode_identit
 
 /// git invalidates the listing of a directory only for a name in it, which need not exist.
 const CHILD_NAME: &[u8] = b"_";
+/// Before this version, `git diff HEAD` reads uninitialized stat data for an entry that the hook has not named, and so
+/// may show its file as deleted.
+const MIN_DIFF_VERSION: [u32; 2] = [2, 43];
 
 /// Prints a whole reply for git, or fails, after which git examines every file. git starts it in the tree's root.
 pub fn run_hook() -> ExitCode {
@@ -40,6 +43,9 @@ fn build_output(token: &[u8]) -> Option<Vec<u8>> {
         changed_paths: vec![Vec::new()],
         unobserved_paths: Vec::new(),
     });
+    if !is_caller_free_of_tree_diffs() && read_git_version() < Some(MIN_DIFF_VERSION) {
+        reply.changed_paths = vec![Vec::new()];
+    }
     let mut output = [&reply.token, &b"\0"[..]].concat();
     let mut index_file = fs::File::open(locate_index()).ok()?;
     if reply.changed_paths.is_empty()
@@ -65,6 +71,28 @@ fn build_output(token: &[u8]) -> Option<Vec<u8>> {
     }
     append_names(&mut output, &reply, &cached_paths);
     Some(output)
+}
+
+/// Whether the parent process is known to be a git command that compares no tree with the files.
+fn is_caller_free_of_tree_diffs() -> bool {
+    let path = format!("/proc/{}/cmdline", std::os::unix::process::parent_id());
+    let command_line = fs::read(path).unwrap_or_default();
+    let mut arguments = command_line.split(|&byte| byte == 0).skip(1);
+    loop {
+        match arguments.next() {
+            Some(b"-c" | b"-C") => _ = arguments.next(),
+            Some(b"--no-optional-locks" | b"--no-pager") => {}
+            argument => return matches!(argument, Some(b"status" | b"ls-files")),
+        }
+    }
+}
+
+/// Returns the major and minor version of the calling git, which has put its own directory first in `PATH`.
+fn read_git_version() -> Option<[u32; 2]> {
+    let output = Command::new("git").arg("version").output().ok()?;
+    let text = str::from_utf8(&output.stdout).ok()?;
+    let mut numbers = text.strip_prefix("git version ")?.trim_end().split('.');
+    Some([numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?])
 }
 
 fn locate_index() -> PathBuf {

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use super::{Fixture, Variant, run_variants};
-use crate::support::{CommandExt, can_mount_trees};
+use crate::support::{CommandExt, can_mount_trees, wait_until};
 
 fn sleep_until_next_second() {
     let fraction = SystemTime::UNIX_EPOCH.elapsed().unwrap().subsec_nanos();
@@ -285,4 +285,36 @@ fn git_trusts_the_hook_beside_a_staged_file_and_after_its_own_writes() {
             fixture.wait_until_monitored();
         }
     });
+}
+
+#[test]
+fn git_before_2_43_examines_every_file() {
+    let fixture = Fixture::create(&Variant {
+        git_program: "git".into(),
+        is_mounted: false,
+    });
+    let program_directory = fixture.cluster.get_root();
+    let count_trusted_entries = |version: &str| {
+        let mut command = std::process::Command::new("sh");
+        command.args([
+            "-ec",
+            r#"printf '#!/bin/sh\necho git version %s\n' $0 > git; chmod +x git"#,
+            version,
+        ]);
+        command
+            .current_dir(program_directory)
+            .run()
+            .expect_success();
+        // After `--exec-path`, the hook does not recognize the subcommand.
+        let listing = fixture.run_git(&format!(
+            "--exec-path={} ls-files -f",
+            program_directory.display()
+        ));
+        listing.lines().filter(|line| line.starts_with('h')).count()
+    };
+    wait_until("git trusts an entry", || {
+        fixture.get_status();
+        count_trusted_entries("2.43.0") > 0
+    });
+    assert_eq!(count_trusted_entries("2.39.5"), 0);
 }
