@@ -165,7 +165,10 @@ class PythonTest(HandoffTest):
     def test_git_lists_a_file_that_dulwich_has_removed_from_the_index(self) -> None:
         self.receive_task({"directory/kept": ""}, {"directory/file": ""})
         self.run_command("git status")
-        script = "from dulwich import porcelain\nporcelain.remove('.', ['directory/file'], cached=True)\n"
+        script = (
+            "from dulwich import porcelain\n"
+            "porcelain.remove('.', ['directory/file'], cached=True)\n"
+        )
         write_files(self.root, {"remove.py": script})
         self.run_command("python3 ../remove.py")
         self.assertIn("?? directory/file", self.run_command("git status --short"))
