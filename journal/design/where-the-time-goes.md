@@ -62,3 +62,46 @@ So the order of work is the CPU time of `git status`, of a search, and of `.git`
 
 **A fault of the benchmark.** The leadership moved six times, three hubs used over a core more than the others, one took 3.2 GB, and one `land` timed out. The aged repository's closing manifests differed from those that a leader writes,
 so each new leader tried to close all of its million sources in one job, which the job's timeout ended. The generator now writes the leader's manifests. No release has written such a history, so that job stays unbounded.
+
+## The second table: with the untracked cache, and searches that yield
+
+Commit 58908b82, by the same method on other machines. It had 15,185 handoffs, no wrong answer and no failure. **The handoff took 227 ms at p50, which is 3.3 times the limit, and 900 at p99, which is 7.3 times.**
+The runs are no controlled comparison: only the first measured a large landing, its build was less optimized, and these hosts took 3.3% of the agents' CPU time instead of 1.3%.
+
+| Phase | p50, ms | p90 | p99 | The last | Fastest 90%: mean ms | Cores busy, of 2 | A task waited for a CPU; the disk | Network; disk, kB | Slowest 1%: mean ms | Searches running | Its CPU time taken by the host |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Waiting for a free agent, at both ends | 1 | 3 | 14 | 5,172 | 2 | | | | 144 | | |
+| Edit | 3 | 11 | 44 | 568 | 5 | 1.3 | 37%; 4% | 0; 14 | 16 | 6.5 | 44% |
+| Commit or merge, and push | 45 | 102 | 265 | 1,832 | 55 | 1.2 | 36%; 7% | 4; 443 | 293 | 2.6 | 20% |
+| Notification | 4 | 8 | 23 | 128 | 5 | | | | 15 | | |
+| Fetch and checkout | 92 | 194 | 396 | 1,541 | 97 | 1.3 | 35%; 4% | 15; 487 | 380 | 4.5 | 27% |
+| Reading 25 files | 11 | 25 | 101 | 538 | 13 | 1.2 | 39%; 21% | 1; 31 | 86 | 6.4 | 31% |
+| `git status` | 49 | 88 | 281 | 1,628 | 52 | 1.3 | 34%; 1% | 2; 226 | 305 | 6.7 | 28% |
+| **The handoff** | **227** | **421** | **900** | **5,521** | **230** | | | | **1,487** | | |
+
+**The machines are still computing.** Of the fastest 90%'s 230 ms, 19 were waits for a hub or a peer, and in 11 a task waited for the disk. An agents' machine was 35% busy, and a hub's 21%.
+With the corrected repository, the leader stayed, and no hub used more than 0.8 cores or 754 MB.
+
+**The last ones are now mostly on slow machines.** Each handoff counts in the first row that applies:
+
+| Cause | Of the slowest 152 | Of all 15,185 |
+|---|---|---|
+| A merge that conflicted, which takes 782 ms at p50 | 31 | 34 |
+| The hosts took over 15% of its machines' CPU time. Searches pile up there: one machine received 31 of the 152 | 86 | 1,526 |
+| About two or more searches ran | 30 | 2,571 |
+| A merge without a conflict | 5 | 1,159 |
+| None of these; such handoffs took 204 ms at p50 and 469 at p99 | 0 | 9,895 |
+
+With four or more searches, a handoff now takes 569 ms at p50 instead of 4,574. The searches pay for that on the overloaded machines: their p50 fell from 5.3 s to 3.5, their p99 stayed at 28 s, and the slowest rose from 54 s to 103.
+
+## What stands in the way
+
+| Cost, of the fastest 90%'s 230 ms | Measured | Limit | What would remove it |
+|---|---|---|---|
+| The receiver's `.git` | 57 | 12 | Each tree hashes and writes the same tree objects of `main`, and each changed file's stat data reads its length from the store ([profile](git-index.md)). A leaf could do both once for all trees. Not tried |
+| The sender's `.git` | 32 | 0 | It writes the 7 MB index for three files before the commit's answer, although the receiver needs only the push. An earlier answer would let the sender's next git command see an old index. Not tried |
+| `git status` | 52 | 31 | Only a smaller index, which git's format does not allow without a split or sparse one |
+| The checkout's other stages, and the reads | 41 | 10 | Not profiled at this size |
+| The sender's scan | 16 | 2 | Not profiled at this size |
+
+Even without any of the four causes above, the p99 is 469 ms, so these costs come first. The p99 of 250 ms also needs a conflicting merge ten times as fast, and a search whose CPU time fits a machine with half of its cores.
