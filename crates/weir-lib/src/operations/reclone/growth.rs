@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use weir_node::LEAF_STORE_DIRECTORY;
+use weir_node::{LEAF_STORE_DIRECTORY, write_private_file};
 
 use crate::Leaf;
 
@@ -29,7 +29,7 @@ impl StoreGrowth {
         let initial_bytes = recorded_bytes.unwrap_or_else(|| {
             let log_bytes = leaf.node.store().get_status().log_bytes;
             // Without the file, the next daemon measures from its own start.
-            let _ = fs::write(&path, log_bytes.to_string());
+            let _ = write_private_file(&path, log_bytes.to_string().as_bytes());
             log_bytes
         });
         Some(Self {

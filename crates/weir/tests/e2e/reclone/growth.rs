@@ -154,7 +154,11 @@ fn a_kill_during_the_replacement_loses_no_commit_or_edit() {
         grow_store(&worker, round);
         let deadline = std::time::Instant::now() + crate::support::TEST_TIMEOUT;
         while !paths[round % 2].exists() && count_replacements(&host.leaf) == old_count {
-            assert!(std::time::Instant::now() < deadline);
+            assert!(
+                std::time::Instant::now() < deadline,
+                "no replacement started in round {round}:\n{}",
+                host.leaf.read_file(".weir/daemon.log")
+            );
             std::thread::sleep(Duration::from_micros(200));
         }
         let max_delay = [200_000, 20_000][round % 2];
