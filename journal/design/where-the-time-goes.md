@@ -94,6 +94,23 @@ With the corrected repository, the leader stayed, and no hub used more than 0.8 
 
 With four or more searches, a handoff now takes 569 ms at p50 instead of 4,574. The searches pay for that on the overloaded machines: their p50 fell from 5.3 s to 3.5, their p99 stayed at 28 s, and the slowest rose from 54 s to 103.
 
+## The same change, side by side
+
+One idle host simulated six shared machines, in three alternated runs of 100 s after 45 s of warm-up, with 160 to 213 handoffs each. No answer was wrong.
+
+| Measure, ms | 5d4782e7 | 7234e40c |
+|---|---|---|
+| Handoff, p50 | 654, 653, 695 | 142, 141, 161 |
+| Handoff, p99 | 2,424, 1,650, 1,825 | 457, 540, 450 |
+| To the checkout, p50 | 152, 144, 139 | 106, 104, 116 |
+| To the checkout, p99 | 1,230, 352, 638 | 430, 490, 411 |
+| `git status`, p50 | 476, 466, 537 | 32, 34, 38 |
+| A new sandbox, p50 of 4 to 6 | 2,034, 1,908, 2,099 | 310, 300, 397 |
+| A search, p50 | 4,481, 4,444, 4,566 | 3,520, 3,901, 5,161 |
+| A search, p99 | 8,113, 16,203, 9,881 | 7,769, 9,465, 17,762 |
+
+So the untracked cache is nearly all of the gain. The searches, and the p99 to the checkout, show none beyond the runs' spread.
+
 ## What stands in the way
 
 | Cost, of the fastest 90%'s 230 ms | Measured | Limit | What would remove it |
