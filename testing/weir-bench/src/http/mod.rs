@@ -18,6 +18,8 @@ use weir_node::ClientConfig;
 
 use self::client::Client;
 
+/// Not `main`, on which each manifest would be landed, and so would not stay a head.
+const BRANCH: &str = "task";
 const BATCH_SIZE: usize = 5000;
 const CONCURRENT_CLIENT_COUNT: usize = 64;
 
@@ -78,7 +80,7 @@ fn measure<I, T>(
 
 fn build_manifest(parent: Option<&str>, message: &str, entries: Value) -> Value {
     json!({
-        "parents": Vec::from_iter(parent), "baseline": parent, "branch": "main", "author": "benchmark",
+        "parents": Vec::from_iter(parent), "baseline": parent, "branch": BRANCH, "author": "benchmark",
         "time": "2027-01-08T09:30:00Z", "message": message, "entries": entries,
     })
 }
@@ -345,7 +347,7 @@ fn measure_lists(client: &Client, root_id: &str, manifest_count: usize) -> Resul
         manifest_count,
     )?;
     measure("resolve_branch_with_all_heads", 0..10, |_| {
-        client.get_json("/v1/revision?name=main")
+        client.get_json(&format!("/v1/revision?name={BRANCH}"))
     })?;
     push_manifests(
         "push_5000_deferred",
