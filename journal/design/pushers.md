@@ -28,9 +28,22 @@ The later push added nothing. A protocol test gets that order by rejecting the p
 | Name the token that supplies a fetched manifest | Wrong: a leaf also supplies other tokens' commits |
 | Store a pushed manifest again if it has no pusher | Wrong: `weir tag` would claim old commits |
 | Remember the supplier on the hub until it pushes | Lost in a failover |
-| **The leaf answers not found, and pushes the manifest at once** | Chosen |
+| The leaf answers not found, and pushes the manifest at once | Built first (b3ee75b0 has it). It had to supply a manifest whose push might come late or never |
+| A flag on a push that says that the token made its manifests | Rejected on paper: a refused or damaged write is never pushed, and a sandbox may be gone once the child is acknowledged |
+| **The reply to a fetch records what the push would have** | Chosen |
 
-The leaf still supplies a manifest whose write is refused, damaged, on the bulk lane or behind a full window, because its push might come late or never. Such a commit can still have no pusher.
+The first fix left seven orders with a null name, and each failed its test in `weir-sync/tests/protocol/pushers.rs`: the parent's write was refused, damaged, on the bulk lane or
+behind a full window, the parent was not its write's last manifest, the hubs had lost it after its acknowledgement, or a hub fetched it from a peer. The last heals when the peer's batch
+arrives, unless that peer loses its disk first.
+
+So a reply lists the manifests that have a pusher. A hub believes a peer's names. From a client it takes only the list, and records the token of the connection if that may write, so a client can
+claim nothing that it could not have pushed. The batch has the form of 0.5.0, so only the message needs a capability. A leaf or hub of 0.5.0 names nobody, as before.
+
+A leaf must know its own manifests after their acknowledgement too. A first guess was to compare the manifest's location with its outbox's batches, but the index keeps the latest copy, which
+the feed brings back. So the index has one more entry for each manifest that the leaf writes. Its cost was not measured.
+
+**What stays.** If a leaf supplies a commit that it did not write, as after a restore from a backup, the commit has no pusher. A full leaf knows the name, but a hub that believed it would let any token
+blame another. The same holds for a leaf's own acknowledged commits from before a `reclone`.
 
 ## The busiest tokens
 

@@ -119,6 +119,7 @@ impl Message {
             Self::FetchDeltas { fetch, .. } => match fetch.target {
                 DeltaTarget::Manifest(_) | DeltaTarget::Files(_) => Capabilities::NONE,
             },
+            Self::AttributedArtifacts { .. } => Capabilities::RELEASE_0_6,
             // A signed record of a new form exists only in a finalized cluster, whose hubs all understand it.
             Self::AdminRecords(_)
             | Self::Hello(_)

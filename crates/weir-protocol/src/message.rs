@@ -139,6 +139,14 @@ pub enum Message {
     /// From a scoped leaf: like [`Message::Fetch`], but the records of the reply may be deltas, may include
     /// their bases, and have not been checked against their hashes.
     FetchDeltas { request_id: u64, fetch: DeltaFetch },
+    /// Like [`Message::Artifacts`], to a hub, with the manifests of `records` that have a pusher. A peer gives the text of
+    /// each one's [`weir_format::Pusher`]. A client lists those that its own token wrote, and its texts are ignored.
+    AttributedArtifacts {
+        request_id: u64,
+        searched_count: u64,
+        pushers: Vec<(Id, String)>,
+        records: Bytes,
+    },
     /// Answers a [`Message::FetchDeltas`] for a manifest, if some manifests of the reply are patches.
     PatchedArtifacts {
         request_id: u64,

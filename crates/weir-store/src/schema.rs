@@ -292,6 +292,11 @@ pub(crate) enum ScopeKey<'a> {
     HeadSuppression(Id),
     /// The value is the name of the token that first pushed the manifest.
     Pusher(Id),
+    /// The value is the sequence number of the last write of the outbox `origin` that has the manifest `id`.
+    OutboxWrite {
+        id: Id,
+        origin: Origin,
+    },
     /// A visible manifest on `branch` has the parent `id`, which was not a head at that time.
     Child {
         id: Id,
@@ -314,6 +319,9 @@ impl ScopeKey<'_> {
             }
             Self::HeadSuppression(id) => concatenate_key(&[&id.0, &[1]]),
             Self::Pusher(id) => concatenate_key(&[&id.0, &[3]]),
+            Self::OutboxWrite { id, origin } => {
+                concatenate_key(&[&id.0, &[4], &origin.0.to_be_bytes()])
+            }
             Self::GitCommit(padded_id) => concatenate_key(&[&padded_id.0, &[16]]),
             Self::GitRoot(git_id) => concatenate_key(&[&[0; 32], &[17], git_id.as_bytes()]),
             Self::Child { id, branch } => concatenate_key(&[&id.0, &[2], branch.as_bytes()]),

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use weir_format::{Batch, Lane};
+use weir_format::{Batch, Id, Lane};
 use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
 use crate::hub::{BranchJobOutput, HubOutput};
@@ -70,6 +70,8 @@ pub(crate) enum Output {
         connection: ConnectionId,
         request: FetchRequest,
         searched_count: usize,
+        /// As in [`Message::AttributedArtifacts`].
+        pushers: Vec<(Id, String)>,
         result: Result<VerifiedRecords, StoreError>,
     },
     AbsentFound {

@@ -23,7 +23,8 @@ pub(super) fn estimate_request_cost(frame: &ParsedFrame, lane: Lane) -> Option<D
         Message::Progress(_)
         | Message::Ping { .. }
         | Message::Pace { .. }
-        | Message::Artifacts { .. } => None,
+        | Message::Artifacts { .. }
+        | Message::AttributedArtifacts { .. } => None,
         Message::Push { .. } => {
             let mut nanoseconds =
                 frame.estimate_decoded_bytes() as u64 * NANOSECONDS_PER_DECODED_BYTE;

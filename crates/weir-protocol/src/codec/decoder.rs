@@ -183,6 +183,15 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
             request_ids: read_list(reader, read_request_id)?,
             references: read_references(reader)?,
         },
+        46 => Message::AttributedArtifacts {
+            request_id: read_request_id(reader)?,
+            searched_count: reader.read_varint("searched count")?,
+            pushers: read_list(reader, |reader| {
+                let id = reader.read_id("manifest id")?;
+                Ok((id, reader.read_text("pusher", Pusher::MAX_BYTES)?.into()))
+            })?,
+            records: read_rest(reader),
+        },
         tag => {
             return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into());
         }

@@ -247,6 +247,20 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
             write_varint(output, *request_id);
             write_list(output, patches, |output, patch| patch.write_to(output));
         }
+        Message::AttributedArtifacts {
+            request_id,
+            searched_count,
+            pushers,
+            ..
+        } => {
+            output.push(46);
+            write_varint(output, *request_id);
+            write_varint(output, *searched_count);
+            write_list(output, pushers, |output, (id, text)| {
+                output.extend_from_slice(&id.0);
+                write_bytes(output, text.as_bytes());
+            });
+        }
         Message::RequestAdminRecords => output.push(39),
         Message::AdminRecords(records) => {
             output.push(40);

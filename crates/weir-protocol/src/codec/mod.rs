@@ -82,6 +82,7 @@ impl Message {
             Self::Batch(Batch { body: records, .. })
             | Self::Push { records, .. }
             | Self::Artifacts { records, .. }
+            | Self::AttributedArtifacts { records, .. }
             | Self::PatchedArtifacts { records, .. } => Some(records),
             _ => None,
         }

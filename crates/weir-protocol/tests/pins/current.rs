@@ -64,6 +64,12 @@ pub(crate) fn list_messages() -> Vec<Message> {
         requested_by: Some("ci/7".into()),
         kind: LandingKind::Explicit,
     }))])
+    .chain([Message::AttributedArtifacts {
+        request_id: 1,
+        searched_count: 2,
+        pushers: vec![(Id([1; 32]), "ci/7".into())],
+        records: bytes::Bytes::from_static(b"records"),
+    }])
     .collect()
 }
 

@@ -11,7 +11,7 @@ use super::Store;
 use crate::chain::reconstruct_artifact;
 use crate::index::Table;
 use crate::log::{BatchSummary, Entry, LogCursor, LogScanner, Part, RecordSummary, is_media_error};
-use crate::schema::{BatchLocation, ScopeKey, decode_batch_pusher, make_batch_key};
+use crate::schema::{BatchLocation, ScopeKey, decode_batch_pusher, decode_numbers, make_batch_key};
 use crate::{LogPosition, StoreError};
 
 /// The most bytes of a batch's message apart from its body.
@@ -88,6 +88,18 @@ impl Store {
     pub fn find_pusher_text(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
         let decode = |value: &[u8]| String::from_utf8_lossy(value).into_owned();
         self.get_manifest_value(id, Table::Scope, &ScopeKey::Pusher(id).encode(), decode)
+    }
+
+    /// Returns the sequence number of the last write of the outbox `origin` that has the manifest `id`.
+    pub fn find_outbox_write(
+        &self,
+        origin: Origin,
+        id: weir_format::Id,
+    ) -> Result<Option<u64>, StoreError> {
+        let key = ScopeKey::OutboxWrite { id, origin }.encode();
+        self.get_manifest_value(id, Table::Scope, &key, |value| {
+            decode_numbers::<1>(value)[0]
+        })
     }
 
     /// Returns where a durable or staged batch is in the log.

@@ -8,7 +8,8 @@ use crate::gate::{CLOSURE_WORK, Gate, References};
 use crate::index::{Table, Value};
 use crate::log::{BatchSummary, Entry, Frame, Part, RecordSummary};
 use crate::schema::{
-    ArtifactLocation, BatchLocation, ScopeKey, SummaryCopy, make_batch_key, make_reference_key,
+    ArtifactLocation, BatchLocation, ScopeKey, SummaryCopy, encode_numbers, make_batch_key,
+    make_reference_key,
 };
 use crate::store::State;
 use crate::{Arrival, LogPosition, Published, Store, StoreError};
@@ -106,6 +107,9 @@ impl Publisher<'_> {
                 for records in body.records.chunks(MAX_RECORDS_PER_LOCK) {
                     self.apply_records(records, arrival)?;
                 }
+                if !origin.is_replicated() && *origin != Origin::LOCAL {
+                    self.index_outbox_write(*origin, *sequence, &body.records);
+                }
                 for &id in omitted_ids {
                     // The frame that had it is lost. The stream then ends here, so this batch is received again.
                     if self.store.find_location(Reference::blob(id))?.is_none() {
@@ -132,6 +136,17 @@ impl Publisher<'_> {
             Entry::Scope(record) => visibility::apply_scope_record(self.store, *record)?,
         }
         Ok(())
+    }
+
+    fn index_outbox_write(&self, origin: Origin, sequence: u64, records: &[RecordSummary]) {
+        for &RecordSummary { reference, .. } in records {
+            if reference.kind == Kind::Manifest {
+                let id = reference.id;
+                let key = ScopeKey::OutboxWrite { id, origin }.encode();
+                let mut state = self.store.shared.state.write();
+                (state.memtable).insert(Table::Scope, key, encode_numbers(&[sequence]));
+            }
+        }
     }
 
     /// After a lost frame, a replicated stream stops at the gap until a peer sends the rest again. No one can fill

@@ -35,6 +35,7 @@ use weir_store::{Published, RecoveryReport, Store, StoreError, StoreWriter};
 
 pub(crate) use self::branches::BranchJobOutput;
 use self::lost_batch_recovery::{LostBatchRecovery, LostBatchRecoveryStep};
+pub(crate) use self::revocations::RevokedNames;
 use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
 use crate::replica::{Event, Lag, Replica, Role};

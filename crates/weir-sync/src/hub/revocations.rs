@@ -13,7 +13,7 @@ use crate::{ErrorCode, Membership, SyncError};
 
 /// The names that have a revoked token.
 #[derive(Default)]
-pub(super) struct RevokedNames {
+pub(crate) struct RevokedNames {
     /// The hashes of each one's other tokens. Their expiry depends on the clock, so it is evaluated at each use.
     unrevoked_hashes: BTreeMap<String, Vec<Id>>,
     revocation_counts: BTreeMap<String, u64>,
@@ -31,7 +31,7 @@ fn get_created_name(name: &str) -> &str {
 
 impl RevokedNames {
     /// Returns how many tokens named `token_name` are revoked.
-    pub(super) fn count_revocations(&mut self, replica: &Replica, token_name: Option<&str>) -> u64 {
+    pub(crate) fn count_revocations(&mut self, replica: &Replica, token_name: Option<&str>) -> u64 {
         let Some(name) = token_name else { return 0 };
         self.update_names(replica);
         self.get_count(name)

@@ -286,7 +286,7 @@ impl Leaf {
                 id,
                 request_id,
                 references,
-                Vec::new(),
+                crate::replication::Attribution::None,
             ),
 
             _ if !is_upstream => self.replica.refuse_message(id),

@@ -142,7 +142,9 @@ impl Replica {
             connection.record_query(self.now, message);
         }
         match message {
-            Message::Push { .. } | Message::Artifacts { .. }
+            Message::Push { .. }
+            | Message::Artifacts { .. }
+            | Message::AttributedArtifacts { .. }
                 if self.is_background_connection(id) =>
             {
                 self.queue_bulk_frame(id, message.encode_parts());

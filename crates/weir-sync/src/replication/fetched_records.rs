@@ -1,12 +1,15 @@
-//! Chooses the stream in which a node stores what it has fetched by id.
+//! Chooses the stream and the pusher with which a node stores what it has fetched by id.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_format::{Artifact, Lane, Origin, Pusher, Reference};
-use weir_store::{Presence, VerifiedRecords};
+use weir_format::{Artifact, Id, Kind, Lane, Origin, Pusher, Record, Reference};
+use weir_protocol::Action;
+use weir_store::{Presence, Store, VerifiedRecords};
 
-use crate::replica::{FetchPurpose, NodeRole, Replica};
-use crate::{ConnectionId, Token, authorize_manifest, log_refusal};
+use crate::hub::RevokedNames;
+use crate::replica::{FetchPurpose, NodeRole, Replica, Role};
+use crate::{ConnectionId, authorize_manifest, log_refusal};
 
 /// Removes the new manifests that the client on the connection `id` could not have pushed, if it is confined or a
 /// confined token has asked for them. Any other client may supply what a manifest of an unconfined one references.
@@ -20,7 +23,7 @@ pub(super) fn remove_refused_manifests(
         Some(connection) => connection.get_token(),
         // Nothing says any more who has sent them.
         None if replica.is_hub() => {
-            return records.retain(|record| record.kind != weir_format::Kind::Manifest);
+            return records.retain(|record| record.kind != Kind::Manifest);
         }
         None => None,
     };
@@ -57,31 +60,90 @@ fn has_confined_pusher(replica: &Replica, purpose: &FetchPurpose) -> bool {
         .any(|text| membership.may_be_confined(&Pusher::parse_name(&text)))
 }
 
-/// Returns the pusher to record for what `token` has supplied. Without one, the leader would ignore its limits.
-fn describe_confined_pusher(replica: &Replica, token: &Token) -> Option<Arc<str>> {
+/// The pushers to record for the artifacts of one reply.
+#[derive(Default)]
+pub(super) struct FetchedPushers {
+    by_manifest: BTreeMap<Id, Arc<str>>,
+    /// The supplier, if it is confined. It counts for every other new artifact, or the leader would ignore its limits.
+    confined_supplier: Option<Arc<str>>,
+}
+
+/// Returns what a hub may record of the `pushers` in a reply on the connection `id`. It believes a peer. A client speaks
+/// only for its own token, and only if that may push.
+pub(super) fn authenticate_pushers(
+    replica: &Replica,
+    revoked_names: &mut RevokedNames,
+    id: ConnectionId,
+    pushers: Vec<(Id, String)>,
+) -> FetchedPushers {
+    let Some(connection) = replica.connections.get(&id) else {
+        return FetchedPushers::default();
+    };
+    let pushers = pushers.into_iter();
+    let Some(token) = connection.get_token() else {
+        let pushers = pushers.filter(|(_, text)| connection.role == Role::Peer && !text.is_empty());
+        return FetchedPushers {
+            by_manifest: pushers.map(|(id, text)| (id, text.into())).collect(),
+            confined_supplier: None,
+        };
+    };
     let pusher = Pusher {
         unix_time: replica.unix_time,
         token_name: token.name.as_str().into(),
-        revocation_count: 0,
+        revocation_count: revoked_names.count_revocations(replica, Some(&token.name)),
     };
-    (!token.limits.is_empty()).then(|| pusher.to_string().into())
+    let text: Arc<str> = pusher.to_string().into();
+    let may_push = token.authorize(Action::Write).is_ok();
+    let pushers = pushers.filter(|_| may_push);
+    FetchedPushers {
+        by_manifest: pushers.map(|(id, _)| (id, text.clone())).collect(),
+        confined_supplier: (!token.limits.is_empty()).then_some(text),
+    }
 }
 
-/// Appends the fetched records that are still needed, and returns whether there were any.
-///
-/// A hub appends new artifacts to its own stream, or they could outlive every stream that holds them. A repair
-/// stays local, because its artifact is already in a stream.
+/// Appends the records that a leaf has fetched and still needs, and returns whether there were any.
 pub(crate) fn store_fetched(
     replica: &mut Replica,
     id: ConnectionId,
     records: VerifiedRecords,
 ) -> bool {
+    store_attributed(replica, id, records, &FetchedPushers::default())
+}
+
+/// Why a fetched record is appended. Records with equal values share a batch.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Addition {
+    /// It stays local, because its artifact is already in a stream.
+    Repair,
+    /// A hub appends it to its own stream, with this pusher, or it could outlive every stream that holds it.
+    New(Option<Arc<str>>),
+}
+
+fn classify_record(store: &Store, record: &Record, pushers: &FetchedPushers) -> Option<Addition> {
+    let pusher = (pushers.by_manifest.get(&record.id)).filter(|_| record.kind == Kind::Manifest);
+    match store.get_presence(record.reference()).ok()? {
+        Presence::Damaged => Some(Addition::Repair),
+        Presence::Absent => Some(Addition::New(
+            pusher.or(pushers.confined_supplier.as_ref()).cloned(),
+        )),
+        // Several nodes are asked at once, and one that knows no pusher may have answered first.
+        _ => pusher
+            .filter(|_| store.find_pusher_text(record.id) == Ok(None))
+            .map(|text| Addition::New(Some(text.clone()))),
+    }
+}
+
+/// Appends the fetched records that are still needed, with their `pushers`, and returns whether there were any.
+pub(super) fn store_attributed(
+    replica: &mut Replica,
+    id: ConnectionId,
+    records: VerifiedRecords,
+    pushers: &FetchedPushers,
+) -> bool {
     let sender = replica
         .connections
         .get(&id)
         .map_or_else(Arc::default, |connection| connection.name.clone());
-    let pushed_by = (replica.connections.get(&id))
-        .and_then(|connection| describe_confined_pusher(replica, connection.get_token()?));
     let lane = if records.body().len() > replica.tuning.bulk_threshold_bytes {
         Lane::Bulk
     } else {
@@ -92,28 +154,23 @@ pub(crate) fn store_fetched(
         NodeRole::FullLeaf | NodeRole::ScopedLeaf => Origin::LOCAL,
     };
     let mut has_progress = false;
-    let presences: Vec<_> = records
-        .records()
-        .iter()
-        .map(|record| replica.store.get_presence(record.reference()).ok())
-        .collect();
-    for (presence, origin) in [
-        (Presence::Damaged, Origin::LOCAL),
-        (Presence::Absent, new_origin),
-    ] {
-        if !presences.contains(&Some(presence)) {
-            continue;
-        }
-        let (mut records, mut presences) = (records.clone(), presences.iter());
-        records.retain(|_| presences.next() == Some(&Some(presence)));
+    let additions = Vec::from_iter(
+        (records.records().iter()).map(|record| classify_record(&replica.store, record, pushers)),
+    );
+    for addition in BTreeSet::from_iter(additions.iter().flatten()) {
+        let (mut records, mut additions) = (records.clone(), additions.iter().map(Option::as_ref));
+        records.retain(|_| additions.next() == Some(Some(addition)));
         let record_count = records.records().len() as u64;
-        let pushed_by = pushed_by.clone().filter(|_| presence == Presence::Absent);
+        let (origin, pushed_by) = match addition {
+            Addition::Repair => (Origin::LOCAL, None),
+            Addition::New(pushed_by) => (new_origin, pushed_by.clone()),
+        };
         if replica
             .append_pushed(origin, records, sender.clone(), pushed_by)
             .is_ok()
         {
             replica.counters.fetched_artifact_count += record_count;
-            if presence == Presence::Damaged {
+            if *addition == Addition::Repair {
                 replica.counters.repaired_artifact_count += record_count;
                 replica.log_info(format!(
                     "repaired {record_count} damaged artifacts with copies from {sender:?}"

@@ -4,26 +4,68 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT};
-use weir_format::{Artifact, FormatError, Id, Kind, Manifest, Record, Reference, encode_records};
+use weir_format::{
+    Artifact, FormatError, Id, Kind, Manifest, Origin, Record, Reference, encode_records,
+};
 use weir_protocol::ManifestPatch;
 use weir_store::{Store, StoreError, VerifiedRecords};
 
 use crate::job::Output;
 use crate::replica::{FetchRequest, Replica};
-use crate::{ConnectionId, Message};
+use crate::{Capabilities, ConnectionId, Message};
 
-/// Reads `references` in order until the reply has `budget_bytes`. A damaged artifact counts as not found.
+/// Which pushers a reply names. A hub that has fetched a manifest stores no later push of it, so the reply must say
+/// whatever that push would have recorded (journal/design/pushers.md).
+#[derive(Clone, Copy)]
+pub(crate) enum Attribution {
+    /// None, for a receiver that is no hub.
+    None,
+    /// Those that this hub has recorded, for a peer.
+    Recorded,
+    /// The connection's own token, for the manifests of the writes of `origin` after `start_sequence`.
+    Outbox { origin: Origin, start_sequence: u64 },
+}
+
+impl Attribution {
+    fn list_pushers(
+        self,
+        store: &Store,
+        records: &[Record],
+    ) -> Result<Vec<(Id, String)>, StoreError> {
+        let mut pushers = Vec::new();
+        for record in records
+            .iter()
+            .filter(|record| record.kind == Kind::Manifest)
+        {
+            let text = match self {
+                Self::None => None,
+                Self::Recorded => store.find_pusher_text(record.id)?,
+                Self::Outbox {
+                    origin,
+                    start_sequence,
+                } => store
+                    .find_outbox_write(origin, record.id)?
+                    .filter(|&sequence| sequence > start_sequence)
+                    .map(|_| String::new()),
+            };
+            pushers.extend(text.map(|text| (record.id, text)));
+        }
+        Ok(pushers)
+    }
+}
+
+/// Reads `references` in order until the reply has `budget_bytes`. Returns the records, and how many it searched.
+/// A damaged artifact counts as not found.
 ///
 /// So does a deferred manifest if the receiver `is_scoped`: that would exempt its absent parents and show it, and no
-/// hub could ever acknowledge a commit on it. So does an artifact that `is_unpublished`: by another identity (I16), or until its push.
+/// hub could ever acknowledge a commit on it. So does an artifact that `is_unpublished` by another identity (I16).
 fn read_artifacts(
     store: &Store,
-    request_id: u64,
     references: &[Reference],
     budget_bytes: usize,
     is_scoped: bool,
     is_unpublished: impl Fn(Id) -> bool,
-) -> Result<Message, StoreError> {
+) -> Result<(Vec<Record>, u64), StoreError> {
     let (mut records, mut total_bytes, mut decoded_bytes, mut searched_count) =
         (Vec::new(), 0, 0, 0);
     for &reference in references {
@@ -44,11 +86,7 @@ fn read_artifacts(
         }
         searched_count += 1;
     }
-    Ok(Message::Artifacts {
-        request_id,
-        searched_count,
-        records: encode_records(&records),
-    })
+    Ok((records, searched_count))
 }
 
 fn read_intact_record(store: &Store, reference: Reference) -> Result<Option<Record>, StoreError> {
@@ -107,13 +145,13 @@ pub(super) fn verify_reply(
     }
 }
 
-/// Answers a fetch of `references`. The artifacts `pending_ids` count as not found, because a push will bring them.
+/// Answers a fetch of `references`.
 pub(crate) fn serve_fetch(
     replica: &mut Replica,
     id: ConnectionId,
     request_id: u64,
     references: Vec<Reference>,
-    pending_ids: Vec<Id>,
+    attribution: Attribution,
 ) {
     let reference_count = references.len() as u64;
     if let Err(error) =
@@ -126,19 +164,35 @@ pub(crate) fn serve_fetch(
         return;
     };
     let (is_scoped, identity) = (connection.is_scoped, connection.identity);
+    let attribution = match replica.has_capabilities(id, Capabilities::RELEASE_0_6) {
+        true => attribution,
+        false => Attribution::None,
+    };
     let shared = replica.shared.clone();
     if !replica.begin_reply(id) {
         return;
     }
     let read = move |store: &Store| -> Result<Output, StoreError> {
-        let message = read_artifacts(
-            store,
-            request_id,
-            &references,
-            budget_bytes,
-            is_scoped,
-            |id| pending_ids.contains(&id) || shared.is_withheld(id, identity),
-        )?;
+        let (records, searched_count) =
+            read_artifacts(store, &references, budget_bytes, is_scoped, |id| {
+                shared.is_withheld(id, identity)
+            })?;
+        let pushers = attribution.list_pushers(store, &records)?;
+        let records = encode_records(&records);
+        let message = if pushers.is_empty() {
+            Message::Artifacts {
+                request_id,
+                searched_count,
+                records,
+            }
+        } else {
+            Message::AttributedArtifacts {
+                request_id,
+                searched_count,
+                pushers,
+                records,
+            }
+        };
         if !is_scoped {
             return Ok(Output::ReplyRead {
                 connection: id,

@@ -16,7 +16,7 @@ mod reverification;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_format::Batch;
+use weir_format::{Batch, Id};
 use weir_protocol::ManifestPatch;
 use weir_store::{StoreError, VerifiedRecords};
 
@@ -25,11 +25,12 @@ pub(crate) use self::batch_repair::BatchRepair;
 pub(crate) use self::destroyed_bases::{DeltaFilter, DestroyedBases};
 use self::digest::DigestChecker;
 pub(crate) use self::fetched_records::store_fetched;
-pub(crate) use self::fetcher::serve_fetch;
+pub(crate) use self::fetcher::{Attribution, serve_fetch};
 use self::missing_artifacts::MissingArtifactFetcher;
 pub(crate) use self::missing_artifacts::{AbsentReferences, FetchTarget};
 pub(crate) use self::receiver::{Receiver, find_absent_bases, has_base};
 pub(crate) use self::reverification::Reverification;
+use crate::hub::RevokedNames;
 use crate::inbound::Content;
 use crate::job::Output;
 use crate::replica::{Connection, Event, FetchPurpose, FetchReply, FetchRequest, Replica, Role};
@@ -37,12 +38,22 @@ use crate::{
     ConnectionId, ErrorCode, Identity, Input, Message, NodeState, Request, SyncError, Time,
 };
 
+/// The fields of any message that answers a fetch.
+#[derive(Default)]
+struct WireReply {
+    searched_count: u64,
+    patches: Vec<ManifestPatch>,
+    pushers: Vec<(Id, String)>,
+    records: Bytes,
+}
+
 /// The components that every node has, and the routing of inputs to them.
 #[derive(Default)]
 pub(crate) struct Replication {
     pub receiver: Receiver,
     pub missing_artifacts: MissingArtifactFetcher,
     artifact_repair: ArtifactRepair,
+    revoked_names: RevokedNames,
     pub batch_repair: BatchRepair,
     pub digests: DigestChecker,
     /// Whether a hub is fetching slices of a peer's log, which hold what is missing.
@@ -194,21 +205,51 @@ impl Replication {
                 request_id,
                 references,
             } if replica.is_hub() || is_client => {
-                serve_fetch(replica, id, request_id, references, Vec::new())
+                let attribution = if is_client {
+                    Attribution::None
+                } else {
+                    Attribution::Recorded
+                };
+                serve_fetch(replica, id, request_id, references, attribution)
             }
             Message::Artifacts {
                 request_id,
                 searched_count,
                 records,
             } => {
-                self.receive_artifacts(replica, id, request_id, searched_count, Vec::new(), records)
+                let reply = WireReply {
+                    searched_count,
+                    records,
+                    ..WireReply::default()
+                };
+                self.receive_artifacts(replica, id, request_id, reply)
+            }
+            Message::AttributedArtifacts {
+                request_id,
+                searched_count,
+                pushers,
+                records,
+            } if replica.is_hub() => {
+                let reply = WireReply {
+                    searched_count,
+                    pushers,
+                    records,
+                    ..WireReply::default()
+                };
+                self.receive_artifacts(replica, id, request_id, reply)
             }
             Message::PatchedArtifacts {
                 request_id,
                 patches,
                 records,
             } if !replica.is_hub() && !is_client => {
-                self.receive_artifacts(replica, id, request_id, 1, patches, records)
+                let reply = WireReply {
+                    searched_count: 1,
+                    patches,
+                    records,
+                    ..WireReply::default()
+                };
+                self.receive_artifacts(replica, id, request_id, reply)
             }
             Message::FetchBatches(ranges) => {
                 self.batch_repair.serve_batch_fetch(replica, id, ranges)
@@ -267,8 +308,16 @@ impl Replication {
                 connection,
                 request,
                 searched_count,
+                pushers,
                 result,
-            } => self.finish_fetch(replica, connection, request, searched_count, result),
+            } => self.finish_fetch(
+                replica,
+                connection,
+                request,
+                searched_count,
+                pushers,
+                result,
+            ),
             Output::AbsentFound { target, entries } => self
                 .missing_artifacts
                 .request_absent(replica, target, entries),
@@ -281,10 +330,14 @@ impl Replication {
         replica: &mut Replica,
         id: ConnectionId,
         request_id: u64,
-        searched_count: u64,
-        patches: Vec<ManifestPatch>,
-        body: Bytes,
+        reply: WireReply,
     ) {
+        let WireReply {
+            searched_count,
+            patches,
+            pushers,
+            records: body,
+        } = reply;
         let connection = replica.connections.get_mut(&id);
         let Some(request) =
             connection.and_then(|connection| connection.fetches.remove(&request_id))
@@ -298,6 +351,7 @@ impl Replication {
                 id,
                 request,
                 reference_count,
+                pushers,
                 Ok(VerifiedRecords::default()),
             );
         }
@@ -307,6 +361,7 @@ impl Replication {
             result: fetcher::verify_reply(store, &request, &patches, body),
             request,
             searched_count,
+            pushers,
         });
     }
 
@@ -316,6 +371,7 @@ impl Replication {
         id: ConnectionId,
         mut request: FetchRequest,
         searched_count: usize,
+        pushers: Vec<(Id, String)>,
         result: Result<VerifiedRecords, StoreError>,
     ) {
         let records = match result {
@@ -339,7 +395,13 @@ impl Replication {
         }
         let has_progress = records.is_some_and(|mut records| {
             fetched_records::remove_refused_manifests(replica, id, &request.purpose, &mut records);
-            store_fetched(replica, id, records)
+            let pushers = fetched_records::authenticate_pushers(
+                replica,
+                &mut self.revoked_names,
+                id,
+                pushers,
+            );
+            fetched_records::store_attributed(replica, id, records, &pushers)
         });
         let mut remaining = request.references.split_off(searched_count);
         remaining.retain(|&reference| replica.needs_artifact(reference));

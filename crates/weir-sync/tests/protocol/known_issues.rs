@@ -26,3 +26,12 @@ fn a_restart_beside_a_silent_voter_leaves_a_leader() {
         "known issue: two of three hubs have no leader"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the commit has lost its pusher")]
+fn a_commit_that_only_another_leaf_supplies_keeps_its_pusher() {
+    assert!(
+        crate::pushers::find_pusher_of_foreign_commit().is_some(),
+        "known issue: the commit has lost its pusher"
+    );
+}

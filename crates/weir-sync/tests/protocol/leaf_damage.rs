@@ -14,7 +14,7 @@ fn start_offline_leaf(cluster: &mut Cluster) {
 }
 
 /// Stops the leaf, and flips a bit of the first `pattern` in each of its files whose name has one of `suffixes`.
-fn damage_leaf(cluster: &mut Cluster, suffixes: &[&str], pattern: &[u8]) {
+pub(crate) fn damage_leaf(cluster: &mut Cluster, suffixes: &[&str], pattern: &[u8]) {
     let disk = cluster.network.get_node("leaf").disk.clone();
     disk.write_back();
     cluster.network.kill("leaf");

@@ -8,7 +8,6 @@ mod blocked;
 mod coverage;
 mod damage;
 mod epoch;
-mod fetches;
 mod loading;
 mod ownership;
 mod sending;
@@ -38,6 +37,7 @@ use super::pushes_in_flight::PushesInFlight;
 use crate::inbound::check_push_size;
 use crate::job::Output;
 use crate::replica::Replica;
+use crate::replication::{Attribution, serve_fetch};
 use crate::{ConnectionId, ErrorCode, Identity, Message, Response, SyncError, Time};
 
 /// The note that holds the last acknowledgement of the acknowledged prefix, as a frame.
@@ -88,8 +88,6 @@ struct Write {
     damage: Option<Damage>,
     /// Whether the hub last rejected it for a missing reference or delta base.
     lacks_dependency: bool,
-    /// Whether its last attempt failed with an error that is not retryable.
-    is_refused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,7 +146,6 @@ impl Outbox {
                 rejection_count: 0,
                 damage: None,
                 lacks_dependency: false,
-                is_refused: false,
             },
         );
         self.lanes[lane as usize].unsent.insert(sequence);
@@ -352,7 +349,13 @@ impl Outbox {
             Message::Fetch {
                 request_id,
                 references,
-            } => self.handle_fetch(replica, connection, request_id, references),
+            } => {
+                let attribution = Attribution::Outbox {
+                    origin: self.identity.get_origin(),
+                    start_sequence: self.start_sequence,
+                };
+                serve_fetch(replica, connection, request_id, references, attribution)
+            }
             Message::Absent {
                 request_id,
                 references,

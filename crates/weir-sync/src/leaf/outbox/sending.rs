@@ -213,7 +213,6 @@ impl Outbox {
         write.rejection_count = write.rejection_count.saturating_add(1);
         write.lacks_dependency =
             matches!(error.code, ErrorCode::Incomplete | ErrorCode::MissingBase);
-        write.is_refused = !error.code.is_retryable();
         self.retries.insert((replica.now + delay, sequence));
         if !error.code.is_retryable() && error.code != ErrorCode::MissingBase {
             self.fail_waiters(replica, sequence, &error);

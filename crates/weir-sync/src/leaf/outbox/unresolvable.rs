@@ -75,11 +75,7 @@ pub(super) fn make_unresolvable_error(ids: &[Id]) -> SyncError {
     SyncError::new(ErrorCode::UnresolvableWrite, message)
 }
 
-pub(super) fn list_manifests(
-    store: &Store,
-    identity: Identity,
-    sequence: u64,
-) -> Result<Vec<Id>, StoreError> {
+fn list_manifests(store: &Store, identity: Identity, sequence: u64) -> Result<Vec<Id>, StoreError> {
     let origin = identity.get_origin();
     let batch = store
         .read_batch(origin, sequence)?
