@@ -25,6 +25,8 @@ const UPDATE_MARKER: &str = "weir/update-started";
 /// The index from before the tree moved. The next one is derived from it.
 pub(crate) const DISCARDED_INDEX_FILE: &str = "weir/discarded-index";
 const INDEX_LOCK_FILE: &str = "index.lock";
+/// git holds it while it moves `HEAD` or the branch of `HEAD`. A plain `git commit` has released the other lock by then.
+const HEAD_LOCK_FILE: &str = "HEAD.lock";
 /// How long an update waits for a git command that took the lock just before the placeholders.
 const UPDATE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -207,26 +209,28 @@ impl Barrier {
     /// Waits until no git command can put an index of the old position in place. One that takes the lock later finds
     /// that the index is not the one that it has read.
     pub(crate) fn exclude_index_writers(&self) -> Result<()> {
-        wait_for_index_lock(&self.files, UPDATE_LOCK_TIMEOUT)?;
+        wait_for_git_locks(&self.files, UPDATE_LOCK_TIMEOUT)?;
         if !GuardedFile::Index.is_placeholder(&self.files)? {
             self.discard_index()?;
-            wait_for_index_lock(&self.files, UPDATE_LOCK_TIMEOUT)?;
+            wait_for_git_locks(&self.files, UPDATE_LOCK_TIMEOUT)?;
         }
         match GuardedFile::Index.is_placeholder(&self.files)? {
             true => Ok(()),
-            false => Err(Error::LockedIndex),
+            false => Err(Error::HeldLock(INDEX_LOCK_FILE)),
         }
     }
 }
 
-/// Fails if git holds its lock on the index for `timeout`. Nothing shows that the holder is dead, so the lock is never deleted.
-pub(crate) fn wait_for_index_lock(files: &Files, timeout: Duration) -> Result<()> {
+/// Fails if git holds its lock on the index or `HEAD` for `timeout`. Nothing shows that the holder is dead, so a lock is never deleted.
+pub(crate) fn wait_for_git_locks(files: &Files, timeout: Duration) -> Result<()> {
     let start_time = Instant::now();
-    while files.join(INDEX_LOCK_FILE).try_exists()? {
-        if start_time.elapsed() >= timeout {
-            return Err(Error::LockedIndex);
+    for name in [INDEX_LOCK_FILE, HEAD_LOCK_FILE] {
+        while files.join(name).try_exists()? {
+            if start_time.elapsed() >= timeout {
+                return Err(Error::HeldLock(name));
+            }
+            std::thread::sleep(Duration::from_millis(1));
         }
-        std::thread::sleep(Duration::from_millis(1));
     }
     Ok(())
 }

@@ -29,9 +29,9 @@ pub enum Error {
     /// git keeps the refs in a format that this crate neither reads nor writes.
     #[error("git has migrated .git to the reftable format, which weir cannot read")]
     Reftable,
-    /// The holder could write an index of the old position after the tree has moved.
-    #[error("a git command holds .git/index.lock")]
-    LockedIndex,
+    /// The holder could write an index or a commit of the old position after the tree has moved.
+    #[error("a git command holds .git/{0}")]
+    HeldLock(&'static str),
     /// A file of the git directory could not be read, parsed or written.
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -49,6 +49,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
 
+pub use gix_hash::ObjectId;
 pub use gix_index::entry::{Stat, stat::Time};
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};

@@ -6,8 +6,12 @@
 
 **Cause.** Commands check for private commits first, and wait for the lock later.
 
-**Fix.** A command fails with exit status 4 if the private commit of `HEAD` changed during its wait. The retry makes every check again.
+**First fix.** A command failed if the private commit of `HEAD` changed during its wait. That missed a commit between the check and the wait, which lasts as long as a merge waits for its revision, or `land` for the leader.
+It also missed a plain `git commit`, which holds only `HEAD.lock` when it moves the branch.
 
-**Cost.** A `weir commit` that waited for a `git commit` must be repeated too. A git commit that ends between the check and the wait is still not noticed; its change stays as an edit.
+**Fix.** A command remembers the private commit of its first check. Once its placeholders keep git from starting another, it waits for both locks and compares. A difference ends it with exit status 4, and the retry makes every check again.
+`land` checks again before its checkout or merge.
 
-**Test:** `git_directory::splicing::merge_that_waits_for_a_git_commit_leaves_it_on_its_branch`.
+**Cost.** The `HEAD.lock` of a killed git stops weir's writing commands, as it stops git's.
+
+**Tests:** `git_directory::splicing::merge_that_waits_for_a_git_commit_leaves_it_on_its_branch`, and `git_directory::concurrent_commits`.

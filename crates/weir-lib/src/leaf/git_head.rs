@@ -36,8 +36,9 @@ impl Session<'_> {
 
     /// Returns what the private commits of git's `HEAD` change. It opens the tree only if they change a file.
     fn find_private_changes(&self, context: &Context) -> ApiResult<Option<PrivateChanges>> {
-        let Some(changes) = self.read_git_directory(GitDirectory::find_private_head_changes)?
-        else {
+        let changes = self.read_git_directory(GitDirectory::find_private_head_changes)?;
+        (self.checked_private_id).get_or_init(|| changes.as_ref().map(|changes| changes.git_id));
+        let Some(changes) = changes else {
             return Ok(None);
         };
         // A process may have been killed after it committed these changes, and before it told `.git`.

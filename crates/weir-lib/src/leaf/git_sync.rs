@@ -27,7 +27,7 @@ use crate::tree_state::saved::{Durability, SuspendedLand};
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
 /// How long a command that changes the tree waits for a running git command.
-const INDEX_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const GIT_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a command does to a working tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,6 +39,8 @@ pub(crate) enum TreeAccess {
     Write,
     /// As `Write`, and git's `HEAD` is on the tree's branch afterwards, even if the tree has not moved.
     Checkout,
+    /// As `Write`, for an operation that does nothing, so that git may commit at any time.
+    Invalidate,
     /// It discards all uncommitted work, and so whatever git has checked out.
     Overwrite,
 }
@@ -112,10 +114,13 @@ pub(super) fn run_synchronized<T>(
     (tree, tree_context): (&WorkingTree, weir_worktree::TreeContext<'_>),
     operation: impl FnOnce(weir_worktree::TreeContext<'_>) -> ApiResult<T>,
 ) -> ApiResult<T> {
-    let (access, attaches_head) = match access {
-        TreeAccess::Checkout => (TreeAccess::Write, true),
-        access => (access, false),
+    let attaches_head = access == TreeAccess::Checkout;
+    let needs_checked_head = matches!(access, TreeAccess::Write | TreeAccess::Checkout);
+    let access = match access {
+        TreeAccess::Checkout | TreeAccess::Invalidate => TreeAccess::Write,
+        access => access,
     };
+    let lock_timeout = GIT_LOCK_TIMEOUT.min(context.get_timeout());
     let entry = session.leaf.git_directories.get_entry(session.tree_root);
     let mut guard = tree_context.measure("lock", || entry.directory.lock());
     let convert_error = |error| convert_git_error(error, session.tree_root);
@@ -126,7 +131,7 @@ pub(super) fn run_synchronized<T>(
                 return Ok(());
             };
             if access.changes_tree() {
-                wait_for_git_command(directory, access, session, context)?;
+                (directory.wait_for_git_locks(lock_timeout)).map_err(convert_error)?;
             }
             if access != TreeAccess::Overwrite {
                 follow_git(directory, tree, tree_context, session, context)?;
@@ -157,6 +162,9 @@ pub(super) fn run_synchronized<T>(
             {
                 let result = tree_context.measure("git", || directory.invalidate());
                 result.map_err(convert_error)?;
+            }
+            if needs_checked_head {
+                require_checked_head(directory, lock_timeout, session)?;
             }
             Ok(())
         });
@@ -214,24 +222,21 @@ pub(super) fn run_synchronized<T>(
     result
 }
 
-/// Waits until no git command holds `index.lock`. Fails retryably if that command has made a private commit, since the
-/// caller has checked for those before the wait.
-fn wait_for_git_command(
+/// Fails retryably if git's `HEAD` has another private commit than at the command's first check for those. The
+/// placeholders of `directory` must be in place, since only they keep git from making one later.
+fn require_checked_head(
     directory: &GitDirectory,
-    access: TreeAccess,
+    lock_timeout: Duration,
     session: &Session,
-    context: &Context,
 ) -> ApiResult<()> {
-    if directory.wait_for_index_lock(Duration::ZERO).is_ok() {
+    let Some(checked_id) = session.checked_private_id.get() else {
         return Ok(());
-    }
-    let find_private_id = || Some(directory.find_private_head_changes().ok()??.git_id);
-    let old_id = find_private_id();
-    directory
-        .wait_for_index_lock(INDEX_LOCK_TIMEOUT.min(context.get_timeout()))
+    };
+    let changes = (directory.wait_for_git_locks(lock_timeout))
+        .and_then(|()| directory.find_private_head_changes())
         .map_err(|error| convert_git_error(error, session.tree_root))?;
-    if access != TreeAccess::Overwrite && find_private_id().is_some_and(|id| Some(id) != old_id) {
-        let message = "git made a commit while this command waited for .git/index.lock";
+    if changes.is_some_and(|changes| Some(changes.git_id) != *checked_id) {
+        let message = "git made a commit while this command was running";
         return Err(
             ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again")
         );
@@ -274,7 +279,7 @@ fn build_git_state<'a>(
     let state_use = match access {
         TreeAccess::Read => StateUse::Read,
         TreeAccess::Overwrite => StateUse::Discard,
-        TreeAccess::Preview | TreeAccess::Write | TreeAccess::Checkout => {
+        TreeAccess::Preview | TreeAccess::Write | TreeAccess::Checkout | TreeAccess::Invalidate => {
             require_submodule_aliases(directory, tree_context.history)?;
             StateUse::Check
         }
@@ -329,7 +334,9 @@ fn reset_index_state(
 
 /// Makes an update of the tree's `.git` pending.
 pub(super) fn invalidate_git_directory(session: &Session, context: &Context) -> ApiResult<()> {
-    session.run_on_tree(context, "Reading files", TreeAccess::Write, |_, _| Ok(()))
+    session.run_on_tree(context, "Reading files", TreeAccess::Invalidate, |_, _| {
+        Ok(())
+    })
 }
 
 /// Makes the tree's next commit start from what git has checked out. git has already written the files.
@@ -497,7 +504,7 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
             && let Some(position) = directory.get_position()
             && (directory.needs_rebuild()
                 || directory.is_outdated(&read_ref_version(&position.branch, leaf)?))
-            && directory.wait_for_index_lock(Duration::ZERO).is_ok()
+            && directory.wait_for_git_locks(Duration::ZERO).is_ok()
         {
             drop(guard);
             invalidate_git_directory(session, context)?;

@@ -81,7 +81,7 @@ impl Session<'_> {
             Some(open) => Ok((open.is_pending()
                 || open.awaits_verification()
                 || open.needs_rebuild())
-                && open.wait_for_index_lock(Duration::ZERO).is_ok()),
+                && open.wait_for_git_locks(Duration::ZERO).is_ok()),
             None => Ok(false),
         })?;
         if is_incomplete {
@@ -386,7 +386,7 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
             "run `git config --unset includeIf.onbranch:weir:none.path`, `git refs migrate --ref-format=files` \
              and `git config includeIf.onbranch:weir:none.path weir/none`",
         ),
-        weir_gitdir::Error::LockedIndex => ApiError::new(ErrorCode::Timeout, error.to_string())
+        weir_gitdir::Error::HeldLock(_) => ApiError::new(ErrorCode::Timeout, error.to_string())
             .with_hint("let that command end, or delete the file if git was killed"),
         weir_gitdir::Error::Io(error) => ApiError::from(error).with_context(context),
         weir_gitdir::Error::History(error) => ApiError::from(error).with_context(context),

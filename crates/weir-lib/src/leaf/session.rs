@@ -38,6 +38,8 @@ pub struct Session<'a> {
     warnings: Mutex<BTreeSet<Warning>>,
     git_error_notice: Once,
     pub(super) has_pending_git_update: AtomicBool,
+    /// The private commit of git's `HEAD`, or `None`, at the command's first check for one.
+    pub(super) checked_private_id: OnceLock<Option<weir_gitdir::ObjectId>>,
     /// The time that the updates of `.git` have taken.
     pub(crate) git_duration: Mutex<Duration>,
     /// When the command last stopped changing the tree.
@@ -56,6 +58,7 @@ impl<'a> Session<'a> {
             warnings: Mutex::default(),
             git_error_notice: Once::new(),
             has_pending_git_update: AtomicBool::new(false),
+            checked_private_id: OnceLock::new(),
             git_duration: Mutex::default(),
             write_end_time: Mutex::default(),
         }

@@ -315,6 +315,7 @@ impl LandingTask {
             landing.id
         };
         leaf.wait_until_visible(id, context)?;
+        session.require_no_private_changes(context)?;
         let request = CheckoutRequest {
             id,
             branch: Some(branch),
@@ -406,6 +407,7 @@ pub(super) fn land_or_merge(
                 )),
             );
         }
+        session.require_no_private_changes(context)?;
         if is_unprotected {
             session.update_saved_state(Durability::Synced, |state| {
                 state.first_landing = Some(FirstLanding {

@@ -3,6 +3,7 @@
 mod ancestry;
 pub(crate) mod cache;
 mod cancellations;
+mod concurrent_commits;
 mod concurrent_renames;
 mod configuration;
 mod conflicts;

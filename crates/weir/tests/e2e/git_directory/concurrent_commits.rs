@@ -1,0 +1,95 @@
+//! A `git commit` that ends while a weir command is on its way to moving the tree.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use super::{GitUser, land_task, start_project, start_task};
+use crate::support::{Agent, get_string, wait_until};
+
+fn write_hook(agent: &Agent, name: &str, script: &str) {
+    let path = format!(".git/hooks/{name}");
+    agent.write_file(&path, format!("#!/bin/sh\n{script}\n"));
+    let permissions = fs::Permissions::from_mode(0o755);
+    fs::set_permissions(agent.directory.join(path), permissions).unwrap();
+}
+
+#[track_caller]
+fn assert_private_commit_is_checked_out(agent: &Agent) {
+    assert_eq!(agent.run_git("log -1 --format=%s task"), "private");
+    assert_eq!(agent.run_git("status --short --branch"), "## task");
+}
+
+#[test]
+fn merge_keeps_a_git_commit_that_ends_while_it_waits_for_its_revision() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    let carol = cluster.clone_agent("carol", &["--no-daemon"]);
+    start_task(&carol, "other");
+    carol.write_file("other.txt", "other\n");
+    let id = get_string(&carol.run_json(&["commit", "-m", "Other"]), "id");
+    bob.run_git("switch --create task");
+    bob.write_file("library.txt", "private\n");
+    std::thread::scope(|scope| {
+        let merge = scope.spawn(|| bob.try_json(&["merge", &id]));
+        // The merge checks for private commits right after this.
+        wait_until("the merge has followed git", || {
+            let record = fs::read_to_string(bob.directory.join(".git/weir/record.json"));
+            record.unwrap().contains("\"task\"")
+        });
+        bob.run_git("commit --all --message private");
+        carol.run_json(&["push"]);
+        assert_ne!(merge.join().unwrap().exit_status, Some(0));
+    });
+    let outcome = bob.try_json(&["merge", &id]);
+    outcome.expect_error(1, "uncommitted_changes");
+    assert_private_commit_is_checked_out(&bob);
+}
+
+#[test]
+fn merge_keeps_a_git_commit_that_holds_only_the_lock_of_head() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "first", &["other.txt"]);
+    bob.run_json(&["pull"]);
+    bob.run_json(&["checkout", "--new-branch", "task"]);
+    bob.write_file("library.txt", "private\n");
+    bob.run_git("add library.txt");
+    let script = "if [ $1 = prepared ] && [ -e .git/HEAD.lock ]; then sleep 2; fi";
+    write_hook(&bob, "reference-transaction", script);
+    std::thread::scope(|scope| {
+        let git = scope.spawn(|| bob.try_git("commit --message private"));
+        wait_until("git has the lock", || {
+            bob.directory.join(".git/HEAD.lock").exists() || git.is_finished()
+        });
+        assert_ne!(bob.try_json(&["merge", "main"]).exit_status, Some(0));
+    });
+    assert_private_commit_is_checked_out(&bob);
+}
+
+#[test]
+fn land_keeps_a_git_commit_that_ends_while_it_waits_for_the_hubs() {
+    for other_path in ["other.txt", "source/main.txt"] {
+        let (cluster, alice) = start_project();
+        let bob = cluster.clone_agent("bob", &[]);
+        start_task(&bob, "other");
+        land_task(&alice, "first", &[other_path]);
+        bob.write_file("source/main.txt", "task\n");
+        bob.commit_and_push("Task");
+        bob.run_git("switch --create task");
+        cluster.stop();
+        std::thread::scope(|scope| {
+            let land = scope.spawn(|| bob.try_json(&["land", "--timeout", "120"]));
+            wait_until("the command has followed git", || {
+                let record = fs::read_to_string(bob.directory.join(".git/weir/record.json"));
+                record.unwrap().contains("\"task\"")
+            });
+            // The command fails in the same way for an earlier commit, but without reaching the hubs.
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            bob.write_file("library.txt", "private\n");
+            bob.run_git("commit --all --message private");
+            cluster.restart();
+            land.join().unwrap().expect_error(1, "uncommitted_changes");
+        });
+        assert_private_commit_is_checked_out(&bob);
+    }
+}
