@@ -21,3 +21,6 @@ segment's summary, which is too slow for every small push. A store without an ou
 
 The second copy had a use that I first overlooked. If the outbox's frame is lost in both files, the leaf's version vector would still
 claim the batch, and no pull would bring the blob. So a replay ends the stream before a batch whose omitted blobs are absent.
+
+A blob is left out only if the outbox's copy is already durable. On a machine with a load average above 100, 4 of 80 pushes of a 100 kB file were stored twice, in 0.5.0 and in 0.6.0 alike.
+The likely cause, which was not traced, is that the hub's batch returned before the leaf's own fsync. That costs only space.
