@@ -8,12 +8,13 @@ use tokio::sync::{mpsc, oneshot};
 use weir_format::{Id, Lane, Record, Reference, encode_records, parse_records};
 use weir_node::{ClientConfig, WireClient};
 use weir_protocol::{
-    BranchMessage, BranchRecord, BranchRequest, BranchResponse, CheckResult, CheckState,
-    HubAddress, LandingKind, LandingOutcome, LandingRequest, Message,
+    BranchMessage, BranchRecord, BranchRequest, BranchResponse, CheckResult, CheckState, ErrorCode,
+    HubAddress, LandingKind, LandingOutcome, LandingRequest, Message, SyncError,
 };
 
 /// A hub closes a connection that is silent for 30 s.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 /// A request with its id, and the receiver of its answer.
 type Call = (u64, Message, oneshot::Sender<Message>);
@@ -32,10 +33,34 @@ impl Connection {
         client_name: &str,
     ) -> Result<Self> {
         let (client, _) = WireClient::connect(config, hub, client_name, Lane::Small).await?;
-        let (sender, calls) = mpsc::unbounded_channel();
+        let (sender, mut calls) = mpsc::unbounded_channel();
         tokio::spawn(async move {
-            if let Err(error) = serve_calls(client, calls).await {
+            if let Err(error) = serve_calls(client, &mut calls).await {
                 eprintln!("a connection failed: {error:#}");
+            }
+        });
+        Ok(Self(sender))
+    }
+
+    /// As [`Self::open_as`], but connects again after a failure. Only the calls that were then in flight fail.
+    pub(crate) async fn open_reconnecting(
+        config: &ClientConfig,
+        hub: &HubAddress,
+        client_name: &str,
+    ) -> Result<Self> {
+        let (config, hub, name) = (config.clone(), hub.clone(), client_name.to_owned());
+        let (mut client, _) = WireClient::connect(&config, &hub, &name, Lane::Small).await?;
+        let (sender, mut calls) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while serve_calls(client, &mut calls).await.is_err() {
+                (client, _) = loop {
+                    tokio::time::sleep(RECONNECT_DELAY).await;
+                    match WireClient::connect(&config, &hub, &name, Lane::Small).await {
+                        Ok(connection) => break connection,
+                        Err(_) if calls.is_closed() => return,
+                        Err(_) => {}
+                    }
+                };
             }
         });
         Ok(Self(sender))
@@ -126,14 +151,15 @@ impl Connection {
         }
     }
 
-    /// Returns the answer to a request. A rejection is a [`weir_protocol::SyncError`].
+    /// Returns the answer to a request. A rejection is a [`SyncError`].
     pub(crate) async fn call(&self, make_message: impl FnOnce(u64) -> Message) -> Result<Message> {
         let request_id = rand::random();
         let (sender, answer) = oneshot::channel();
         self.0
             .send((request_id, make_message(request_id), sender))
             .context("the connection has failed")?;
-        match answer.await.context("the connection has failed")? {
+        let make_error = |_| SyncError::new(ErrorCode::Unavailable, "the connection has failed");
+        match answer.await.map_err(make_error)? {
             Message::Rejected { error, .. }
             | Message::Branch(BranchMessage::Rejected { error, .. }) => Err(error.into()),
             message => Ok(message),
@@ -143,7 +169,7 @@ impl Connection {
 
 async fn serve_calls(
     mut client: WireClient,
-    mut calls: mpsc::UnboundedReceiver<Call>,
+    calls: &mut mpsc::UnboundedReceiver<Call>,
 ) -> Result<()> {
     let mut callers = HashMap::new();
     let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);

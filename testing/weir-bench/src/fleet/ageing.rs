@@ -73,7 +73,7 @@ impl Deployment {
             cluster,
             directory,
         };
-        deployment.leaves.create()?;
+        deployment.leaves.create(None)?;
         Ok(deployment)
     }
 

@@ -199,10 +199,7 @@ impl Agent<'_> {
             let conflicts = match outcome {
                 Ok(result) => {
                     self.recorder.add_stages("land", time, &result);
-                    self.recorder
-                        .lock()
-                        .landings
-                        .push((source, get_id(&result, "id")?));
+                    self.recorder.add_landing(source, get_id(&result, "id")?);
                     return Ok(true);
                 }
                 Err(conflicts) => conflicts,
@@ -236,10 +233,9 @@ impl Agent<'_> {
                 .add_sample("abandoned_tasks", Instant::now(), 1.0);
             return Ok(false);
         }
-        std::thread::sleep(
-            self.resolution_duration
-                .mul_f64(random.random_range(0.5..1.5)),
-        );
+        // A landing long after the load would delay the end of every machine's run.
+        let duration = (self.resolution_duration).mul_f64(random.random_range(0.5..1.5));
+        std::thread::sleep(duration.min(self.recorder.get_remaining_duration()));
         task.base = tip;
         self.get_files().resolve_conflicts(task, random)?;
         Ok(true)

@@ -55,7 +55,7 @@ struct Group {
 }
 
 pub(super) fn build_breakdown(mut traces: Vec<&HandoffTrace>) -> Breakdown {
-    traces.sort_by(|left, right| sum_stages(&left.stages).total_cmp(&sum_stages(&right.stages)));
+    traces.sort_by_cached_key(|trace| (sum_stages(&trace.stages) * 1e6) as u64);
     let mut durations: BTreeMap<String, Vec<f64>> = BTreeMap::new();
     for phase in traces.iter().flat_map(|trace| &trace.phases) {
         let samples = durations.entry(phase.name.clone()).or_default();

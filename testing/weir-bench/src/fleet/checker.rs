@@ -91,9 +91,10 @@ pub(super) fn replay_mainline(
     let mut landings = landings.into_iter();
     let mut tip = root.id();
     loop {
-        for checkout in checkouts.remove(&tip).unwrap_or_default() {
-            violations.extend(model.list_checkout_violations(checkout));
-        }
+        let tip_checkouts = checkouts.remove(&tip).unwrap_or_default().into_par_iter();
+        violations.par_extend(
+            tip_checkouts.flat_map_iter(|checkout| model.list_checkout_violations(checkout)),
+        );
         for (task, actual) in searches.remove(&tip).unwrap_or_default() {
             let expected = model.predict_search(&task.apply(tree, &model.files));
             if *actual != expected {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
@@ -18,7 +19,7 @@ use super::TreeOptions;
 use super::git_status::read_git_status;
 use super::socket::SocketClient;
 use crate::connection::Connection;
-use crate::process::Weir;
+use crate::process::{Weir, read_output};
 use crate::statistics::to_milliseconds;
 
 const STATE_FILE_NAME: &str = "leaves.json";
@@ -125,16 +126,20 @@ impl Leaves {
         Ok(fs::write(path, serde_json::to_vec(self)?)?)
     }
 
-    /// Clones the leaves, adds the working trees of shared ones, and leaves the daemons running.
-    pub(super) fn create(&mut self) -> Result<()> {
+    /// Clones the leaves, adds the working trees of shared ones, and leaves the daemons running. With an `image`, each
+    /// leaf is a copy of that one.
+    pub(super) fn create(&mut self, image: Option<&Path>) -> Result<()> {
         if self.has_tree_tokens {
-            self.create_tokens()?;
+            self.write_tokens()?;
         }
         self.clone_durations_ms = (0..self.options.count_leaves())
             .into_par_iter()
             .map(|index| {
                 let start_time = std::time::Instant::now();
-                self.clone_leaf(index, &self.get_leaf_root(index))?;
+                match image {
+                    Some(image) => self.copy_leaf(index, image)?,
+                    None => self.clone_leaf(index, &self.get_leaf_root(index))?,
+                }
                 Ok(to_milliseconds(start_time.elapsed()))
             })
             .collect::<Result<_>>()?;
@@ -147,29 +152,20 @@ impl Leaves {
     }
 
     /// Writes the token of each agent's trees. Without the cluster's directory, that is the leaf's own.
-    /// All go in one push, since `token create` takes 0.1 s and locks the directory.
-    fn create_tokens(&self) -> Result<()> {
-        let write_token = |index, secret: &str| {
-            write_private_file(&self.get_token_path(index), secret.as_bytes())
-        };
+    fn write_tokens(&self) -> Result<()> {
         let admin_path = self.client_config.with_file_name("admin.toml");
-        if !admin_path.exists() {
-            let secret = ClientConfig::load(&self.client_config)?.token;
-            return Ok((0..self.options.agents).try_for_each(|index| write_token(index, &secret))?);
+        let secrets = if admin_path.exists() {
+            let names = (0..self.options.agents)
+                .map(|index| format!("{}-{:08x}", self.get_author(index), rand::random::<u32>()));
+            let hub_name = &self.hubs[self.get_hub_index(self.options.machine_index, 0)];
+            create_tokens(&AdminConfig::load(&admin_path)?, hub_name, names)?
+        } else {
+            vec![ClientConfig::load(&self.client_config)?.token; self.options.agents]
+        };
+        for (index, secret) in secrets.iter().enumerate() {
+            write_private_file(&self.get_token_path(index), secret.as_bytes())?;
         }
-        let admin = AdminConfig::load(&admin_path)?;
-        let key = AdminKey::from_seed(&admin.admin_private_key);
-        let mut records = Vec::new();
-        for index in 0..self.options.agents {
-            let name = format!("{}-{:08x}", self.get_author(index), rand::random::<u32>());
-            let (token, secret) = generate_token(&name, Access::Write, None);
-            write_token(index, &secret)?;
-            records.push(key.sign_change(&AdminChange::AddToken(token))?);
-        }
-        tokio::runtime::Runtime::new()?.block_on(async {
-            let connection = Connection::open(&admin.client, &admin.client.hubs[0]).await?;
-            connection.push(&records).await
-        })
+        Ok(())
     }
 
     fn get_token_path(&self, agent_index: usize) -> PathBuf {
@@ -211,6 +207,18 @@ impl Leaves {
         }
         run_weir(root, &["daemon", "stop"])?;
         Ok(fs::remove_dir_all(root)?)
+    }
+
+    fn copy_leaf(&self, index: usize, image: &Path) -> Result<()> {
+        let root = self.get_leaf_root(index);
+        read_output(Command::new("cp").arg("-aT").arg(image).arg(&root))?;
+        let config_path = root.join(".weir/config.toml");
+        let mut config = ClientConfig::load(&config_path)?;
+        let hub_index = self.get_hub_index(self.options.machine_index, index);
+        config.preferred_hub = Some(self.hubs[hub_index].clone());
+        config.save(&config_path)?;
+        run_weir(&root, &["daemon", "start"])?;
+        run_weir(&root, &["pull"])
     }
 
     fn clone_leaf(&self, agent_index: usize, root: &Path) -> Result<()> {
@@ -324,7 +332,10 @@ impl Leaves {
     fn get_leaf_root(&self, agent_index: usize) -> PathBuf {
         if self.options.shares_leaves() {
             let leaf_index = agent_index % self.options.count_leaves();
-            self.directory.join(format!("leaf-{leaf_index}"))
+            // A hub tells leaves apart by their hosts' and directories' names, and one host may run several machines.
+            let machine_index = self.options.machine_index;
+            self.directory
+                .join(format!("leaf-{machine_index}-{leaf_index}"))
         } else {
             self.get_root(agent_index)
         }
@@ -362,6 +373,28 @@ impl Leaves {
         };
         self.list_leaf_roots().into_iter().map(measure).collect()
     }
+}
+
+/// Creates a write token for each of `names`, and returns their secrets. All go in one push to the hub `hub_name`,
+/// since `token create` takes 0.1 s and locks the cluster's directory.
+pub(super) fn create_tokens(
+    admin: &AdminConfig,
+    hub_name: &str,
+    names: impl Iterator<Item = String>,
+) -> Result<Vec<String>> {
+    let key = AdminKey::from_seed(&admin.admin_private_key);
+    let (mut records, mut secrets) = (Vec::new(), Vec::new());
+    for name in names {
+        let (token, secret) = generate_token(&name, Access::Write, None);
+        records.push(key.sign_change(&AdminChange::AddToken(token))?);
+        secrets.push(secret);
+    }
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().build()?.block_on(async {
+        let connection = Connection::open(&admin.client, admin.client.find_hub(hub_name)?).await?;
+        connection.push(&records).await
+    })?;
+    Ok(secrets)
 }
 
 fn run_weir(directory: &Path, arguments: &[&str]) -> Result<()> {

@@ -141,6 +141,7 @@ fn run_worker(arguments: &Arguments, directory: &Path) -> Result<()> {
     let wire_load = WireLoad {
         pushes_per_second: (arguments.load.rate - load.rate) / 60.0,
         max_task_file_count: usize::MAX,
+        landing_share: load.landing_share,
         large_landing_share: load.large_landing_share,
     };
     let mut outcome = run_beside_wire_agents(
@@ -166,7 +167,7 @@ fn run_worker(arguments: &Arguments, directory: &Path) -> Result<()> {
         .into_par_iter()
         .map(|index| measure_stored_bytes(&get_machine_directory(index)) / 1_000_000)
         .collect();
-    let report = build_report(&outcome.records, &outcome.violations, None);
+    let report = build_report(&outcome.records, &outcome.violations, &Default::default());
     print_json(&json!({
         "environment": environment,
         "limits": arguments.limits,
@@ -228,7 +229,7 @@ pub(super) fn run_machine_process() -> Result<()> {
         cgroup.add_current_process()?;
     }
     let mut leaves = Leaves::new(&setup.client_config, &setup.directory, setup.leaves)?;
-    leaves.create()?;
+    leaves.create(None)?;
     if let Some(cgroup) = &setup.cgroup {
         leaves.prepare_agents(setup.idle_agent_count)?;
         // Daemons and mount servers size their thread pools when they start.

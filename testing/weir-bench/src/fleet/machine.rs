@@ -54,7 +54,7 @@ pub(crate) struct LoadOptions {
     idle_seconds: f64,
     /// The share of the pushes that land their task. With 1, a single machine can move main as fast as a fleet does
     #[arg(long, default_value_t = 0.1)]
-    landing_share: f64,
+    pub(super) landing_share: f64,
     /// The share of the landings that change 2,000 files
     #[arg(long, default_value_t = 0.0005)]
     pub(super) large_landing_share: f64,
@@ -116,15 +116,20 @@ pub(super) fn run_machine(
     addresses: &[String],
 ) -> Result<MachineRecord> {
     let machine_index = leaves.options.machine_index;
-    let mut peers = Vec::new();
-    for offset in PEER_OFFSETS {
-        let index = (machine_index + offset) % addresses.len();
-        peers.push((index, Peer::connect(&addresses[index])?));
-    }
-
     let tree = leaves.options.tree.build_tree()?;
     let calibration_ms = measure_calibration_ms();
     let recorder = Recorder::new(load.clock);
+    // An absent machine is a failure of the run, and must not keep its senders from starting.
+    let connect_to_peer = |offset: usize| {
+        let index = (machine_index + offset) % addresses.len();
+        let peer = Peer::connect(&addresses[index], recorder.start_time)
+            .inspect_err(|error| recorder.add_failure("connecting to a peer", error));
+        Some((index, peer.ok()?))
+    };
+    let peers = PEER_OFFSETS
+        .into_iter()
+        .filter_map(connect_to_peer)
+        .collect();
     let agents = (0..leaves.options.agents).map(|index| Agent {
         index,
         hub_index: leaves.get_hub_index(machine_index, index),

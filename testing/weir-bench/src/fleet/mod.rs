@@ -15,6 +15,7 @@ mod local;
 mod machine;
 mod machine_usage;
 mod mainline;
+mod many_leaves;
 mod overload;
 mod peer;
 mod pool;
@@ -33,13 +34,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use weir_node::ClientConfig;
 
 use self::leaves::{LeafOptions, Leaves};
 use self::machine::{LoadOptions, bind_listener, run_machine};
 use self::record::{Clock, MachineRecord, Recorder};
-use self::report::build_report;
+use self::report::{PeriodOptions, build_report};
 use crate::landing_throughput::push_initial_tree;
 use crate::workload::tasks::TaskTree;
 
@@ -74,6 +76,8 @@ pub(crate) enum Command {
     Ageing(ageing::Arguments),
     /// Report the other agents' latencies while one floods a hub
     Overload(overload::Arguments),
+    /// Give the hubs their share of a large fleet's leaves and tokens, and pause and restart them
+    ManyLeaves(many_leaves::Arguments),
     /// Report each tenth of records, such as those of `sample-hubs` during a soak
     Tenths {
         #[arg(required = true)]
@@ -104,6 +108,10 @@ pub(crate) enum Command {
         directory: PathBuf,
         #[command(flatten)]
         leaves: LeafOptions,
+        /// Copy the shared leaf from this one of `weir clone --branch main --depth 1 --no-checkout --no-daemon`, as a
+        /// machine's image would have it
+        #[arg(long, requires = "shared")]
+        image: Option<PathBuf>,
     },
     /// Step 3, on each agents' machine: run its share of the load, and print its record
     Run {
@@ -122,7 +130,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         clock: Clock,
     },
-    /// After step 3, on each agents' machine: print a record of how long its leaves take to show the last landing
+    /// From the end of step 3's load, on each agents' machine: print a record of when its leaves show the last landing
     Converge {
         directory: PathBuf,
         #[command(flatten)]
@@ -135,9 +143,8 @@ pub(crate) enum Command {
         record_files: Vec<PathBuf>,
         #[command(flatten)]
         tree: TreeOptions,
-        /// Keep only the samples of the 10 s after this Unix time, such as that of a fault
-        #[arg(long)]
-        window_start: Option<f64>,
+        #[command(flatten)]
+        periods: PeriodOptions,
         /// The first seconds of the run, in which the trees fall behind main. They are checked, and not measured
         #[arg(long, default_value_t = 0.0)]
         warm_up: f64,
@@ -151,6 +158,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::LocalMachine => local::run_machine_process(),
         Command::Soak(arguments) => soak::run(arguments),
         Command::Overload(arguments) => overload::run(arguments),
+        Command::ManyLeaves(arguments) => many_leaves::run(arguments),
         Command::Ageing(arguments) => ageing::run(arguments),
         Command::Tenths {
             record_files,
@@ -173,9 +181,12 @@ pub(crate) fn run(command: Command) -> Result<()> {
             client_config,
             directory,
             leaves,
+            image,
         } => {
             let mut leaves = Leaves::new(&client_config, &directory, leaves)?;
-            leaves.create()?;
+            leaves.create(image.as_deref())?;
+            // The first `git status` of each tree is slow, and `run` must be ready by its start time.
+            leaves.prepare_agents(leaves.options.agents)?;
             leaves.save()
         }
         Command::Run {
@@ -200,25 +211,24 @@ pub(crate) fn run(command: Command) -> Result<()> {
             client_config,
             record_files,
             tree,
-            window_start,
+            periods,
             warm_up,
         } => {
             let mut records = read_records(&record_files)?;
             for record in &mut records {
                 record.discard_samples_before(warm_up);
             }
-            print_report(&client_config, tree, &records, window_start)
+            print_report(&client_config, tree, &records, &periods)
         }
     }
 }
 
 fn read_records(paths: &[PathBuf]) -> Result<Vec<MachineRecord>> {
-    let mut records = Vec::new();
-    for path in paths {
-        let record = serde_json::from_slice(&fs::read(path)?);
-        records.push(record.with_context(|| format!("{} is no record", path.display()))?);
-    }
-    Ok(records)
+    let read_record = |path: &PathBuf| {
+        serde_json::from_slice(&fs::read(path)?)
+            .with_context(|| format!("{} is no record", path.display()))
+    };
+    paths.par_iter().map(read_record).collect()
 }
 
 fn push_tree(client_config: &Path, tree: TreeOptions) -> Result<()> {
@@ -239,14 +249,13 @@ fn print_report(
     client_config: &Path,
     tree: TreeOptions,
     records: &[MachineRecord],
-    window_start: Option<f64>,
+    periods: &PeriodOptions,
 ) -> Result<()> {
-    let violations = checker::check_records(
-        &ClientConfig::load(client_config)?,
-        &tree.build_tree()?,
-        records,
-    )?;
-    let report = build_report(records, &violations, window_start);
+    let config = ClientConfig::load(client_config)?;
+    // The times are reported even if no hub answers.
+    let violations = checker::check_records(&config, &tree.build_tree()?, records)
+        .unwrap_or_else(|error| vec![format!("the records cannot be checked: {error:#}")]);
+    let report = build_report(records, &violations, periods);
     print_json(&report)?;
     report.check_answers()
 }

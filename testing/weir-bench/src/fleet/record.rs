@@ -42,7 +42,7 @@ impl Clock {
     }
 }
 
-fn get_unix_time() -> f64 {
+pub(super) fn get_unix_time() -> f64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
         .expect("the clock is after 1970")
@@ -59,6 +59,11 @@ pub(super) struct MachineRecord {
     pub(super) checkouts: Vec<Checkout>,
     /// The source and the landing of each acknowledged request.
     pub(super) landings: Vec<(Id, Id)>,
+    /// The Unix time at which the last of them was acknowledged.
+    last_landing_time: f64,
+    /// For each leaf that `converge` has watched, the Unix time from which it showed the last tip, if it did.
+    pub(super) convergence_times: Vec<Option<f64>>,
+    pub(super) watch_start_time: f64,
     /// Each task that had a conflict, with the tip that it conflicted with.
     pub(super) conflicts: Vec<(Task, Id)>,
     /// Each task in whose checkout an agent searched, with the result.
@@ -142,6 +147,17 @@ impl Recorder {
         self.record.into_inner()
     }
 
+    /// Returns the time until the last push may start.
+    pub(super) fn get_remaining_duration(&self) -> Duration {
+        (self.start_time + self.duration).saturating_duration_since(Instant::now())
+    }
+
+    pub(super) fn add_landing(&self, source: Id, id: Id) {
+        let mut record = self.lock();
+        record.landings.push((source, id));
+        record.last_landing_time = get_unix_time();
+    }
+
     /// Returns the second of the run at `time`.
     pub(super) fn get_second(&self, time: Instant) -> f32 {
         time.saturating_duration_since(self.start_time)
@@ -177,7 +193,9 @@ impl Recorder {
     }
 
     pub(super) fn add_failure(&self, operation: &str, error: &anyhow::Error) {
-        self.lock().failures.push(format!("{operation}: {error:#}"));
+        let second = self.get_second(Instant::now());
+        let message = format!("at {second:.0} s, {operation}: {error:#}");
+        self.lock().failures.push(message);
     }
 
     /// Adds the stages and the file count that the daemon reports in `result`.
@@ -252,6 +270,20 @@ impl Recorder {
     }
 }
 
+/// Returns for each watched leaf the milliseconds from the last landing of `records`, or from the start of watching if
+/// that was later, until it showed that tip.
+pub(super) fn list_convergence_latencies(records: &[MachineRecord]) -> Vec<f64> {
+    let landing_times = records.iter().map(|record| record.last_landing_time);
+    let last_landing_time = landing_times.fold(0.0, f64::max);
+    let latencies = records.iter().flat_map(|record| {
+        let start_time = record.watch_start_time.max(last_landing_time);
+        let get_latency_ms = move |time: f64| (time - start_time).max(0.0) * 1000.0;
+        let times = record.convergence_times.iter();
+        times.map(move |time| time.map_or(f64::INFINITY, get_latency_ms))
+    });
+    latencies.collect()
+}
+
 /// Returns each measure's values for each interval of the run, within the 10 s after `window_start` if that is given.
 pub(super) fn group_samples(
     records: &[MachineRecord],
@@ -272,4 +304,22 @@ pub(super) fn group_samples(
         }
     }
     samples
+}
+
+#[test]
+fn convergence_counts_from_the_last_landing_of_any_machine() {
+    let machine = MachineRecord {
+        last_landing_time: 103.0,
+        ..MachineRecord::default()
+    };
+    let mut watcher = MachineRecord {
+        watch_start_time: 100.0,
+        convergence_times: vec![Some(103.5), Some(102.9), None],
+        ..MachineRecord::default()
+    };
+    watcher.discard_samples_before(60.0);
+    assert_eq!(
+        list_convergence_latencies(&[watcher, machine]),
+        [500.0, 0.0, f64::INFINITY]
+    );
 }

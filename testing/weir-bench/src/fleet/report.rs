@@ -3,14 +3,18 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use clap::Args;
+use rayon::prelude::*;
 use serde::Serialize;
 
 use super::breakdown::{Breakdown, build_breakdown};
-use super::record::{MachineRecord, group_samples};
+use super::record::{MachineRecord, group_samples, list_convergence_latencies};
+use super::soak::{IntervalSummaries, count_failure_kinds, summarize_intervals};
 use crate::statistics::{Summary, summarize_samples};
 
 /// The most failures and violations that a report prints.
 const MAX_EXAMPLE_COUNT: usize = 10;
+const MAX_KIND_COUNT: usize = 30;
 /// The measures of the table, after the stages of the handoff.
 const MAIN_MEASURES: [&str; 10] = [
     "handoff_ms",
@@ -25,6 +29,27 @@ const MAIN_MEASURES: [&str; 10] = [
     "checkout.file_count",
 ];
 
+/// The measures of the timeline.
+const TIMELINE_MEASURES: [&str; 6] = [
+    "handoff_ms",
+    "handoff.checkout.wait_ms",
+    "commit.acknowledged_ms",
+    "pull_ms",
+    "land_ms",
+    "land.landed_ms",
+];
+
+/// Selects the parts of the run that the report also has on their own.
+#[derive(Args, Default)]
+pub(crate) struct PeriodOptions {
+    /// Also report the 10 s after each of these Unix times, such as those of faults
+    #[arg(long, value_delimiter = ',')]
+    window_start: Vec<f64>,
+    /// Also report the main measures for each of this many seconds after the warm-up
+    #[arg(long)]
+    timeline: Option<usize>,
+}
+
 #[derive(Serialize)]
 pub(super) struct Report {
     landing_count: usize,
@@ -34,9 +59,23 @@ pub(super) struct Report {
     checked_search_count: usize,
     failure_count: usize,
     failures: Vec<String>,
+    /// The most frequent messages, without their numbers and ids.
+    failure_kinds: Vec<(String, usize)>,
     violation_count: usize,
     violations: Vec<String>,
     measures: BTreeMap<String, Measure>,
+    breakdown: Breakdown,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    windows: Vec<Window>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    timeline: BTreeMap<String, IntervalSummaries>,
+}
+
+/// The samples that were scheduled in the 10 s after `start_time`.
+#[derive(Serialize)]
+struct Window {
+    start_time: f64,
+    measures: BTreeMap<String, Summary>,
     breakdown: Breakdown,
 }
 
@@ -70,17 +109,23 @@ impl Measure {
 pub(super) fn build_report(
     records: &[MachineRecord],
     violations: &[String],
-    window_start: Option<f64>,
+    periods: &PeriodOptions,
 ) -> Report {
-    let measures = group_samples(records, 60.0, window_start)
-        .into_iter()
-        .map(|(name, minutes)| (name.clone(), Measure::from_minutes(minutes)));
+    let mut measures: BTreeMap<_, _> = group_samples(records, 60.0, None)
+        .into_par_iter()
+        .map(|(name, minutes)| (name.clone(), Measure::from_minutes(minutes)))
+        .collect();
+    let latencies = list_convergence_latencies(records);
+    if !latencies.is_empty() {
+        let measure = Measure::from_minutes(vec![latencies]);
+        measures.insert("convergence_ms".to_owned(), measure);
+    }
+    let timeline = (periods.timeline.filter(|&count| count > 0).into_iter())
+        .flat_map(|count| summarize_intervals(records, count as f64, count))
+        .filter(|(name, _)| TIMELINE_MEASURES.contains(&name.as_str()))
+        .map(|(name, summaries)| (name.clone(), summaries));
     let failures = records.iter().flat_map(|record| &record.failures);
     let checkouts = records.iter().flat_map(|record| &record.checkouts);
-    let traces = records.iter().flat_map(|record| {
-        let traces = record.traces.iter();
-        traces.filter(move |trace| record.is_in_window(trace.second, window_start))
-    });
     Report {
         landing_count: records.iter().map(|record| record.landings.len()).sum(),
         conflict_count: records.iter().map(|record| record.conflicts.len()).sum(),
@@ -88,12 +133,51 @@ pub(super) fn build_report(
         checked_git_status_count: checkouts.filter(|checkout| checkout.git.is_some()).count(),
         checked_search_count: records.iter().map(|record| record.searches.len()).sum(),
         failure_count: failures.clone().count(),
+        failure_kinds: list_frequent_failure_kinds(failures.clone()),
         failures: failures.take(MAX_EXAMPLE_COUNT).cloned().collect(),
         violation_count: violations.len(),
         violations: violations.iter().take(MAX_EXAMPLE_COUNT).cloned().collect(),
-        measures: measures.collect(),
-        breakdown: build_breakdown(traces.collect()),
+        measures,
+        breakdown: build_window_breakdown(records, None),
+        windows: (periods.window_start.par_iter())
+            .map(|&start_time| build_window(records, start_time))
+            .collect(),
+        timeline: timeline.collect(),
     }
+}
+
+fn build_window(records: &[MachineRecord], start_time: f64) -> Window {
+    let measures = group_samples(records, f64::INFINITY, Some(start_time)).into_iter();
+    Window {
+        start_time,
+        measures: measures
+            .map(|(name, samples)| (name.clone(), summarize_samples(samples.concat())))
+            .collect(),
+        breakdown: build_window_breakdown(records, Some(start_time)),
+    }
+}
+
+fn build_window_breakdown(records: &[MachineRecord], window_start: Option<f64>) -> Breakdown {
+    let traces = records.iter().flat_map(|record| {
+        let traces = record.traces.iter();
+        traces.filter(move |trace| record.is_in_window(trace.second, window_start))
+    });
+    build_breakdown(traces.collect())
+}
+
+fn list_frequent_failure_kinds<'a>(
+    failures: impl Iterator<Item = &'a String>,
+) -> Vec<(String, usize)> {
+    let mut counts = BTreeMap::<String, usize>::new();
+    for (kind, count) in count_failure_kinds(failures) {
+        *counts
+            .entry(kind.replace(char::is_numeric, ""))
+            .or_default() += count;
+    }
+    let mut kinds = Vec::from_iter(counts);
+    kinds.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    kinds.truncate(MAX_KIND_COUNT);
+    kinds
 }
 
 impl Report {

@@ -112,7 +112,9 @@ impl Outcome {
 }
 
 /// Counts the messages that are equal except for their ids.
-fn count_failure_kinds<'a>(failures: impl Iterator<Item = &'a String>) -> BTreeMap<String, usize> {
+pub(super) fn count_failure_kinds<'a>(
+    failures: impl Iterator<Item = &'a String>,
+) -> BTreeMap<String, usize> {
     let mut counts = BTreeMap::new();
     for failure in failures {
         let kind = failure
@@ -157,13 +159,14 @@ pub(super) fn run_mixed_load(
         }
     };
     let mut leaves = Leaves::new(&config_path, directory.path(), options.leaves)?;
-    let outcome = leaves.create().and_then(|()| {
+    let outcome = leaves.create(None).and_then(|()| {
         leaves.prepare_agents(options.load.idle_agents)?;
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let addresses = [listener.local_addr()?.to_string()];
         let wire_load = WireLoad {
             pushes_per_second,
             max_task_file_count: options.max_task_files,
+            landing_share: options.load.landing_share,
             // A day's large landings would delete most of the initial files.
             large_landing_share: 0.0,
         };
@@ -205,7 +208,8 @@ async fn connect_wire_agents(config: &ClientConfig) -> Result<Vec<Connection>> {
     let mut connections = Vec::new();
     for index in 0..WIRE_AGENT_COUNT.div_ceil(config.hubs.len()) {
         for hub in &config.hubs {
-            connections.push(Connection::open_as(config, hub, &format!("agent-{index}")).await?);
+            let name = format!("agent-{index}");
+            connections.push(Connection::open_reconnecting(config, hub, &name).await?);
         }
     }
     Ok(connections)
@@ -215,6 +219,7 @@ async fn connect_wire_agents(config: &ClientConfig) -> Result<Vec<Connection>> {
 pub(super) struct WireLoad {
     pub(super) pushes_per_second: f64,
     pub(super) max_task_file_count: usize,
+    pub(super) landing_share: f64,
     pub(super) large_landing_share: f64,
 }
 
@@ -234,9 +239,10 @@ pub(super) fn run_beside_wire_agents(
     let (root, earlier_landings) = runtime.block_on(fetch_mainline(config))?;
     let model = RwLock::new(Model::new(tree, &root)?);
     let connections = runtime.block_on(connect_wire_agents(config))?;
-    let connection = runtime.block_on(Connection::open(
+    let connection = runtime.block_on(Connection::open_reconnecting(
         config,
         &config.hubs[config.hubs.len() - 1],
+        "agent",
     ))?;
     let mut follower = MainlineFollower::new(connection.clone());
     follower.apply_landings(&model, earlier_landings)?;
@@ -254,6 +260,7 @@ pub(super) fn run_beside_wire_agents(
     let tasks = agents.clone().run_tasks(
         connections,
         wire_load.pushes_per_second,
+        wire_load.landing_share,
         load.clock.duration,
         !load.seed,
     );

@@ -1,6 +1,6 @@
 //! The fleet's tasks from wire clients, which need no leaf and no working tree, and so can run at any rate.
 //!
-//! Of ten pushes, five are the commits of one task, one lands it, and four each begin a task that is then abandoned.
+//! A task that lands has five commits and its landing. Each other push begins a task that is then abandoned.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,9 +23,8 @@ use crate::workload::tasks::{TaskTree, list_changes};
 use crate::workload::{generate_arrivals, make_random};
 
 const LANDED_COMMIT_COUNT: usize = 5;
-/// One task in this many lands.
-const TASKS_PER_LANDING: usize = 5;
-const PUSHES_PER_TASK: f64 = 2.0;
+/// The wire clients land no greater share of their pushes.
+const MAX_LANDING_SHARE: f64 = 0.1;
 /// From a task's fork to its first push, and from each push to the next.
 const PUSH_INTERVAL: Duration = Duration::from_millis(50);
 /// The first large landing comes after this part of their period: 90 s at 500 landings a minute, so that a short run
@@ -60,10 +59,14 @@ impl WireAgents {
         self: Arc<Self>,
         connections: Vec<Connection>,
         pushes_per_second: f64,
+        landing_share: f64,
         duration_seconds: f64,
         seed: u64,
     ) -> Result<()> {
-        let rate = pushes_per_second / PUSHES_PER_TASK;
+        let landing_share = landing_share.min(MAX_LANDING_SHARE);
+        let tasks_per_push = 1.0 - landing_share * LANDED_COMMIT_COUNT as f64;
+        let tasks_per_landing = (tasks_per_push / landing_share).round() as usize;
+        let rate = pushes_per_second * tasks_per_push;
         let arrivals = generate_arrivals(&mut make_random(seed, u64::MAX), rate, duration_seconds);
         let mut tasks = JoinSet::new();
         for (index, offset) in arrivals.into_iter().enumerate() {
@@ -73,8 +76,8 @@ impl WireAgents {
             let connection = connections[random.random_range(0..connections.len())].clone();
             let agents = self.clone();
             tasks.spawn(timeout(REQUEST_TIMEOUT, async move {
-                let should_land = index.is_multiple_of(TASKS_PER_LANDING);
-                if should_land && agents.is_large_landing(index / TASKS_PER_LANDING) {
+                let should_land = landing_share > 0.0 && index.is_multiple_of(tasks_per_landing);
+                if should_land && agents.is_large_landing(index / tasks_per_landing) {
                     return agents.run_large_task(&connection, &mut random).await;
                 }
                 agents
@@ -173,7 +176,7 @@ impl WireAgents {
         match connection.land(source).await? {
             LandingOutcome::Landed { id, .. } => {
                 self.new_landings.lock().push([source, id]);
-                self.recorder.lock().landings.push((source, id));
+                self.recorder.add_landing(source, id);
                 Ok(true)
             }
             LandingOutcome::Conflicted { record, .. } => {

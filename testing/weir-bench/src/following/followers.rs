@@ -30,14 +30,15 @@ pub(super) struct Followers {
     latencies: Mutex<Latencies>,
 }
 
-/// Clones the tip of `main` from the last hub into `directory`.
-pub(super) fn clone_leaf(
+/// Clones the tip of `main` from the hub `hub_name` into `directory`.
+pub(crate) fn clone_leaf(
     config: &ClientConfig,
+    hub_name: &str,
     directory: &Path,
     tuning: Tuning,
 ) -> Result<LeafHandle> {
     let config = ClientConfig {
-        preferred_hub: config.hubs.last().map(|hub| hub.name.clone()),
+        preferred_hub: Some(hub_name.to_owned()),
         scope: ScopeConfig {
             branches: vec!["main".to_owned()],
             depth: Some(1),
@@ -51,8 +52,12 @@ pub(super) fn clone_leaf(
     Ok(leaf)
 }
 
+pub(super) fn get_last_hub(config: &ClientConfig) -> &str {
+    &config.hubs[config.hubs.len() - 1].name
+}
+
 /// Does what `weir pull` does.
-fn pull_confirmed_tip(leaf: &LeafHandle) -> Result<()> {
+pub(crate) fn pull_confirmed_tip(leaf: &LeafHandle) -> Result<()> {
     let mut confirmation = leaf.begin_request(Request::Branch(BranchRequest::ConfirmTips));
     leaf.pull(TIMEOUT)?;
     confirmation.wait(TIMEOUT)?;
@@ -73,7 +78,8 @@ impl Followers {
             .into_par_iter()
             .map(|index| {
                 let directory = directory.join(format!("leaf-{index}"));
-                Ok((clone_leaf(config, &directory, tuning.clone())?, directory))
+                let leaf = clone_leaf(config, get_last_hub(config), &directory, tuning.clone())?;
+                Ok((leaf, directory))
             });
         Ok(Self {
             leaves: leaves.collect::<Result<_>>()?,

@@ -3,7 +3,7 @@
 //! Wire clients make the whole fleet's pushes, pulls and landings. The followers are real leaves without working
 //! trees, all on the last hub, so one machine can give that hub its share of the fleet.
 
-mod followers;
+pub(crate) mod followers;
 mod load;
 
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ use serde::Serialize;
 use weir_node::ClientConfig;
 use weir_sync::Tuning;
 
-use self::followers::{Followers, clone_leaf};
+use self::followers::{Followers, clone_leaf, get_last_hub};
 use self::load::Load;
 use crate::landing_throughput::checker::Checker;
 use crate::landing_throughput::task::TaskGenerator;
@@ -211,6 +211,7 @@ fn report_clones(clone_count: usize, hubs: &Hubs, directory: &Path) -> Result<()
         let (_leaf, cpu_times) = hubs.measure_cpu(|| {
             clone_leaf(
                 &hubs.config,
+                get_last_hub(&hubs.config),
                 &leaf_directory.path().join("leaf"),
                 Tuning::default(),
             )
