@@ -1,16 +1,21 @@
 //! Applying admin records to a running hub, and draining a hub that has been removed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_format::{Id, Kind, Lane, Reference, VersionVector};
+use weir_os::threads::{get_core_count, map_on_threads};
 
 use super::peers::Peers;
 use crate::replica::Replica;
 use crate::{
     AdminChange, ConnectionId, ErrorCode, Membership, Message, NodeState, Removal, SyncError,
 };
+
+/// A thread is started for each such number of admin records. A hub's start verifies every token, at 65 µs each.
+const RECORDS_PER_THREAD: usize = 256;
 
 pub(super) struct Administration {
     public_key: [u8; 32],
@@ -79,15 +84,22 @@ impl Administration {
     }
 
     pub(crate) fn apply_records(&mut self, replica: &mut Replica, ids: &[Id]) {
-        for &id in ids {
-            let Ok(Some(artifact)) = replica.store.read_artifact(Reference {
-                id,
-                kind: Kind::Admin,
-            }) else {
+        let (store, public_key) = (&replica.store, &self.public_key);
+        let read_record = |&id: &Id| {
+            let kind = Kind::Admin;
+            let artifact = store.read_artifact(Reference { id, kind }).ok()??;
+            let change = AdminChange::verify(artifact.content(), public_key);
+            Some((artifact, change))
+        };
+        let thread_count = (ids.len() / RECORDS_PER_THREAD).min(get_core_count());
+        let Ok(records) =
+            map_on_threads(ids, thread_count, |id| Ok::<_, Infallible>(read_record(id)));
+        for (&id, record) in ids.iter().zip(records) {
+            let Some((artifact, change)) = record else {
                 self.unreadable_ids.push(id);
                 continue;
             };
-            match self.verify_record(artifact.content()) {
+            match change {
                 Ok(change) => {
                     if let AdminChange::RemoveHub { name, removal } = &change
                         && *removal >= Removal::Draining
