@@ -214,6 +214,21 @@ fn shared_fleet_runs_in_cgroups_and_removes_them() {
 }
 
 #[test]
+fn tokens_of_many_leaves_hand_off_through_a_restart_of_every_hub() {
+    let benchmark = Benchmark::new();
+    let arguments = "fleet many-leaves --token-leaves 3 --tokens 60 --faults kill-all --files 600 --agents 2 --rate 300 \
+        --wire-rate 600 --resolution-seconds 0.1 --search-share 0 --sandbox-share 0 --setup-seconds 3 --duration 7 --seed 1";
+    let (report, _) = benchmark.read_report(&mut benchmark.build_command(&[arguments]));
+    let kinds = report["failure_counts_by_kind"].as_object().unwrap();
+    assert!(
+        !kinds.keys().any(|kind| kind.contains("token's")),
+        "{kinds:?}"
+    );
+    let maximums = report["measures"]["token.handoff_ms"]["max"].as_array();
+    assert!(maximums.unwrap().iter().any(Value::is_number));
+}
+
+#[test]
 fn fleet_fails_on_a_wrong_file() {
     let benchmark = Benchmark::new();
     let mut command =
