@@ -3,6 +3,7 @@
 //! Nothing records which of them are still open. A new leader finds them in the store, and since closing manifests are
 //! deterministic, two leaders that close one head write the same manifest.
 
+mod earlier_sources;
 mod manifests;
 mod proposals;
 mod search;
@@ -14,6 +15,7 @@ use weir_history::HistoryError;
 use weir_protocol::{ErrorCode, LandingOutcome, SyncError};
 use weir_store::{ManifestInfo, VerifiedRecords};
 
+use self::earlier_sources::EarlierSources;
 pub use self::manifests::build_closing_manifest;
 pub(crate) use self::manifests::{
     build_reopening_manifest, build_restoring_manifest, find_restored_parent,
@@ -66,6 +68,8 @@ impl BranchSnapshot {
 struct Backlog {
     /// Each with its [`LandedSource::landing_id`] and [`LandedSource::stays_open`].
     landed_sources: Vec<(Id, Id, bool)>,
+    /// For each recovered branch, what is left of the sources that earlier leaders did not close.
+    earlier_sources: Vec<EarlierSources>,
     /// Proper ancestors of the committed tips of their own branches, which may still be heads.
     merged_ids: Vec<Id>,
     /// The [`LandedSource::included_ids`] of all sources, each with its landing.
@@ -127,6 +131,7 @@ impl Closer {
             recovered_forks: Vec::new(),
             backlog: Some(Backlog {
                 landed_sources: Vec::new(),
+                earlier_sources: Vec::new(),
                 merged_ids: Vec::new(),
                 included_ids: Vec::new(),
                 recovered_forks: Vec::new(),
@@ -167,6 +172,7 @@ impl Closer {
         let Some(mut backlog) = self.backlog.take_if(|backlog| {
             !self.landed_sources.is_empty()
                 || !backlog.landed_sources.is_empty()
+                || !backlog.earlier_sources.is_empty()
                 || !backlog.included_ids.is_empty()
                 || !self.recovered_forks.is_empty()
                 || !backlog.recovered_forks.is_empty()

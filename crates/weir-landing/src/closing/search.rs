@@ -6,6 +6,7 @@ use weir_format::{Artifact, Id, Manifest, Record};
 use weir_history::HistoryError;
 use weir_store::{HeadQuery, ManifestInfo};
 
+use super::earlier_sources::EarlierSources;
 use super::manifests::make_closing_header;
 use super::{Backlog, BranchSnapshot, Closings, build_closing_manifest};
 use crate::DEFAULT_BRANCH;
@@ -13,9 +14,6 @@ use crate::heads::{find_merged_heads, list_open_heads};
 use crate::job::JobContext;
 use crate::mainline::{MainlineIndex, Relation};
 
-/// The search for open sources ends after this many consecutive landings without one. Sources are closed in order,
-/// so the open ones are the newest.
-const CLOSED_RUN_LENGTH: usize = 1024;
 /// The most newly visible manifests that one job inspects.
 const TIMELINE_PAGE_SIZE: usize = 16_384;
 
@@ -46,9 +44,7 @@ impl Search<'_> {
                 if branch == DEFAULT_BRANCH {
                     backlog.included_ids.extend(self.list_included_heads(tip)?);
                 }
-                let landings = self.list_earlier_landings(tip)?.into_iter();
-                let sources = landings.map(|(source, landing_id)| (source, landing_id, false));
-                backlog.landed_sources.splice(..0, sources);
+                backlog.earlier_sources.push(EarlierSources::new(tip));
                 let mut heads = Vec::new();
                 for head in list_open_heads(context, branch)? {
                     let head = context.read_info(head)?;
@@ -61,6 +57,14 @@ impl Search<'_> {
                     .extend(find_merged_heads(context, tip, &heads)?);
             }
         }
+        for earlier_sources in &mut backlog.earlier_sources {
+            let landings = earlier_sources.take_page(&self)?.into_iter();
+            let sources = landings.map(|(source, landing_id)| (source, landing_id, false));
+            backlog.landed_sources.splice(..0, sources);
+        }
+        backlog
+            .earlier_sources
+            .retain(|sources| !sources.is_finished());
         self.finish_recoveries(&mut backlog)?;
         for id in backlog.merged_ids.drain(..) {
             let commit = context.read_info(id)?;
@@ -133,7 +137,7 @@ impl Search<'_> {
     }
 
     /// Builds the manifest that closes `source`, with the number and the time of the landing that brought it in.
-    fn build_source_closing(
+    pub(super) fn build_source_closing(
         &self,
         source: &ManifestInfo,
         landing_id: Id,
@@ -208,44 +212,5 @@ impl Search<'_> {
             }
         }
         Ok(heads)
-    }
-
-    /// Returns the sources of the landings up to `tip` that earlier leaders left open, each with its landing, oldest first.
-    fn list_earlier_landings(&self, tip: Id) -> Result<Vec<(Id, Id)>, HistoryError> {
-        let mut open_sources = Vec::new();
-        let mut landing = self.context.read_info(tip)?;
-        let mut run_length = 0;
-        while run_length < CLOSED_RUN_LENGTH
-            && let Some(&source) = landing.parents.last()
-        {
-            run_length += 1;
-            let source = self.context.read_info(source)?;
-            if !self.branches.ever_protected.contains(&source.branch)
-                && !source.closed
-                && self.is_earlier_landing(landing.id)?
-                && !self
-                    .context
-                    .store
-                    .is_visible(self.build_source_closing(&source, landing.id)?.id())?
-            {
-                open_sources.push((source.id, landing.id));
-                run_length = 0;
-            }
-            landing = self.context.read_info(landing.parents[0])?;
-        }
-        open_sources.reverse();
-        Ok(open_sources)
-    }
-
-    /// Whether an earlier leader, of any epoch, wrote `id` as a landing.
-    fn is_earlier_landing(&self, id: Id) -> Result<bool, HistoryError> {
-        let term = self
-            .context
-            .history
-            .read_manifest(id)?
-            .header()
-            .get_landing_term();
-        let own = self.context.term;
-        Ok(term.is_some_and(|term| (term.epoch, term.term) < (own.epoch, own.term)))
     }
 }

@@ -389,3 +389,59 @@ fn repeated_landing_of_a_former_tip_leaves_it_open() {
     assert_eq!(fixture.get_landing(ticket), (landing_id, true));
     assert!(fixture.list_open_heads().contains(&tip));
 }
+
+/// Makes `count` landings of an earlier epoch the mainline of `main`, and returns their sources, oldest first.
+fn write_earlier_landings(fixture: &mut Fixture, root: Id, count: usize) -> Vec<Id> {
+    let (mut tip, mut source_ids) = (root, Vec::new());
+    for index in 0..count {
+        let source_id = fixture.commit(&format!("task-{index}"), &[root], &[]);
+        let mut header = ManifestHeader {
+            parents: vec![tip, source_id],
+            baseline: Some(root),
+            branch: "main".to_owned(),
+            ..ManifestHeader::default()
+        };
+        header.mark_landing(LandingTerm { epoch: 0, term: 0 });
+        tip = fixture.write_manifest(Vec::new(), Manifest::build(&header, []).unwrap());
+        source_ids.push(source_id);
+    }
+    fixture.records.get_mut("main").unwrap().state = weir_protocol::BranchState::Tip(tip);
+    source_ids
+}
+
+#[test]
+fn many_open_sources_are_closed_in_several_jobs_also_across_an_election() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source_ids = write_earlier_landings(&mut fixture, root, 5000);
+    let is_open = |fixture: &Fixture, id| fixture.store.is_head(id).unwrap();
+    fixture.elect_leader();
+    for _ in 0..10 {
+        if is_open(&fixture, source_ids[0]) {
+            fixture.now += std::time::Duration::from_secs(1);
+            fixture.drain();
+        }
+    }
+    let open_count = source_ids
+        .iter()
+        .filter(|&&id| is_open(&fixture, id))
+        .count();
+    assert_eq!(open_count, 5000 - 2048);
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main")]);
+}
+
+/// The benchmarks' aged repository has such a history.
+#[test]
+fn finalized_leader_does_not_close_a_source_with_an_unnumbered_closing_manifest_again() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    for id in write_earlier_landings(&mut fixture, root, 3) {
+        let source = fixture.store.get_manifest_info(id).unwrap().unwrap();
+        fixture.write_manifest(Vec::new(), build_closing_manifest(&source, true).unwrap());
+    }
+    let visible_count = fixture.store.get_visible_count();
+    fixture.host.is_finalized = true;
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.store.get_visible_count(), visible_count);
+}
