@@ -54,7 +54,7 @@ pub(crate) struct DaemonClient {
     /// Whether this process is to be the daemon, so that it stops an older one itself.
     is_new_daemon: bool,
     /// Whether this client takes the leaf's lock before other commands. Polling is not fair, so a stream of commands
-    /// could otherwise keep the daemon from starting.
+    /// could otherwise keep `daemon start` or `daemon stop` from finishing.
     has_priority: bool,
     reservation: Option<File>,
 }
@@ -107,6 +107,13 @@ impl DaemonClient {
         }
     }
 
+    /// Tries to keep other commands from the leaf's lock, if this client has priority.
+    pub(super) fn reserve_leaf(&mut self) {
+        if self.has_priority && self.reservation.is_none() {
+            self.reservation = try_reserve_leaf(&self.location);
+        }
+    }
+
     /// Sends `operation` for the context's caller, as [`DaemonClient::send_or_lock`] does.
     pub(crate) fn run_or_lock<R: Operation>(
         &mut self,
@@ -153,10 +160,8 @@ impl DaemonClient {
             match delivery {
                 Delivery::Finished(output) => return Ok(Dispatch::Finished(output)),
                 Delivery::Outdated(release) => self.replace_outdated_daemon(release)?,
-                Delivery::NotStarted if self.has_priority && self.reservation.is_none() => {
-                    self.reservation = try_reserve_leaf(&self.location);
-                }
-                Delivery::NotStarted | Delivery::Denied(_) => {}
+                Delivery::NotStarted => self.reserve_leaf(),
+                Delivery::Denied(_) => {}
             }
             if !self.location.is_sandboxed
                 && (self.is_new_daemon

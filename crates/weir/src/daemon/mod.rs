@@ -122,13 +122,17 @@ pub(crate) fn stop_daemon(location: &Location, context: &CommandContext) -> ApiR
         operation: STOP_OPERATION.to_owned(),
         ..Request::default()
     };
-    let dispatch =
-        DaemonClient::new(location, context).send_or_lock::<IgnoredAny>(&request, &[])?;
-    if let Dispatch::Locked(_) = dispatch {
+    let mut client = DaemonClient::new(location, context).with_priority();
+    if let Dispatch::Locked(_) = client.send_or_lock::<IgnoredAny>(&request, &[])? {
         return Ok(());
     }
     let deadline = Instant::now() + context.get_timeout();
-    while LeafLock::try_acquire(&location.leaf_directory)?.is_none() {
+    loop {
+        // A command or a new daemon that took the leaf first would pass for the old daemon.
+        client.reserve_leaf();
+        if LeafLock::try_acquire(&location.leaf_directory)?.is_some() {
+            return Ok(());
+        }
         if Instant::now() >= deadline {
             return Err(ApiError::new(
                 ErrorCode::Timeout,
@@ -138,5 +142,4 @@ pub(crate) fn stop_daemon(location: &Location, context: &CommandContext) -> ApiR
         }
         std::thread::sleep(STOP_POLL_INTERVAL);
     }
-    Ok(())
 }

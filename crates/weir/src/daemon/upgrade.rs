@@ -49,7 +49,7 @@ pub(super) fn try_reserve_leaf(location: &Location) -> Option<File> {
     file.try_lock().is_ok().then_some(file)
 }
 
-/// Whether a command is starting or replacing the daemon, so that the leaf's lock is free only for the new one.
+/// Whether a command is starting, stopping or replacing the daemon, so that the leaf's lock is free only for that.
 pub(super) fn is_leaf_reserved(location: &Location) -> bool {
     File::open(get_lock_path(location))
         .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))

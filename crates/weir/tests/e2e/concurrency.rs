@@ -195,23 +195,32 @@ fn retried_commits_arrive_while_the_daemon_is_stopped_killed_and_started() {
 
 #[test]
 fn later_commands_do_not_take_the_leaf_before_a_waiting_daemon_start() {
+    check_priority_of_daemon_command("start");
+}
+
+#[test]
+fn later_commands_do_not_take_the_leaf_before_a_waiting_daemon_stop() {
+    check_priority_of_daemon_command("stop");
+}
+
+fn check_priority_of_daemon_command(subcommand: &str) {
     let cluster = Cluster::start(2);
     let leaf = cluster.clone_agent("leaf", &[]);
     leaf.run_json(&["daemon", "stop"]);
     let leaf_directory = leaf.directory.join(".weir");
     let leaf_lock = LeafLock::try_acquire(&leaf_directory).unwrap().unwrap();
-    let mut starter = ChildProcess::spawn(&mut leaf.build_command(&["daemon", "start"]));
-    wait_until("`daemon start` waits for the leaf", || {
+    let mut waiter = ChildProcess::spawn(&mut leaf.build_command(&["daemon", subcommand]));
+    wait_until("the command waits for the leaf", || {
         File::open(leaf_directory.join("upgrade.lock"))
             .is_ok_and(|file| file.try_lock_shared().is_err())
     });
-    send_signal(starter.0.id(), Signal::STOP);
+    send_signal(waiter.0.id(), Signal::STOP);
     drop(leaf_lock);
     leaf.try_json(&["status", "--timeout", "0.2"])
         .expect_error(4, "timeout");
-    send_signal(starter.0.id(), Signal::CONT);
+    send_signal(waiter.0.id(), Signal::CONT);
     leaf.run_json(&["status"]);
-    assert!(starter.0.wait().unwrap().success());
+    assert!(waiter.0.wait().unwrap().success());
 }
 
 /// Commits and pushes until `is_finished`, repeating a command while it ends with exit status 4. Returns each id with
