@@ -248,11 +248,17 @@ pub(crate) fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
     Ok(addresses)
 }
 
-/// Reserves `address` against other calls until this process exits, so that clusters that start together never
-/// collide. The reservation is an abstract socket name, which belongs to the network namespace, as the port does.
+/// Keeps new clusters from choosing the loopback `port` until the result is dropped. The reservation is an abstract
+/// socket name, which belongs to the network namespace, as the port does.
+pub fn reserve_port(port: u16) -> io::Result<UnixListener> {
+    UnixListener::bind_addr(&UnixAddress::from_abstract_name(format!(
+        "weir-port-{port}"
+    ))?)
+}
+
+/// Reserves `address` until this process exits, so that clusters that start together never collide.
 fn reserve_address(address: SocketAddr) -> io::Result<()> {
-    let name = UnixAddress::from_abstract_name(format!("weir-port-{}", address.port()))?;
-    let reservation = UnixListener::bind_addr(&name)?;
+    let reservation = reserve_port(address.port())?;
     let socket = net::socket_with(
         net::AddressFamily::INET,
         net::SocketType::STREAM,

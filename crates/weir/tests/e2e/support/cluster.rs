@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use rustix::process::{Flock, FlockType, fcntl_getlk};
 use serde_json::Value;
 use tempfile::TempDir;
+use weir_admin::reserve_port;
 
 use super::{Agent, CommandExt, Outcome, Signal};
 use super::{
@@ -22,10 +23,18 @@ pub struct Hub {
     pub data_directory: PathBuf,
 }
 
+impl Hub {
+    fn parse_port(&self) -> Option<u16> {
+        self.api_url.rsplit_once(':')?.1.parse().ok()
+    }
+}
+
 /// Hubs started by `weir cluster up` in a temporary directory, which also holds the agents.
 pub struct Cluster {
     temporary_directory: TempDir,
     hubs: Mutex<Vec<Hub>>,
+    /// Keeps the clusters of concurrent tests from taking the port of a stopped hub.
+    port_reservations: Mutex<Vec<std::os::unix::net::UnixListener>>,
 }
 
 impl Cluster {
@@ -34,6 +43,7 @@ impl Cluster {
         let cluster = Cluster {
             temporary_directory: TempDir::new().unwrap(),
             hubs: Mutex::default(),
+            port_reservations: Mutex::default(),
         };
         cluster
             .run_cluster_command(&["up", "--hubs", &hub_count.to_string()])
@@ -76,7 +86,13 @@ impl Cluster {
         };
         let outcome = run(arguments);
         if let Some(hubs) = run(&["status"]).parse_json()["hubs"].as_array() {
-            *self.hubs.lock() = hubs.iter().map(parse_hub).collect();
+            let hubs = Vec::from_iter(hubs.iter().map(parse_hub));
+            // The reservation of a port that this cluster already has fails.
+            let reservations = hubs
+                .iter()
+                .filter_map(|hub| reserve_port(hub.parse_port()?).ok());
+            self.port_reservations.lock().extend(reservations);
+            *self.hubs.lock() = hubs;
         }
         outcome
     }
@@ -217,4 +233,14 @@ fn dropping_a_cluster_stops_a_hub_that_its_status_omits() {
         send_signal(pid, Signal::KILL);
     }
     assert!(!is_running);
+}
+
+#[test]
+fn the_port_of_a_killed_hub_stays_reserved() {
+    let cluster = Cluster::start(2);
+    cluster.kill_hub("hub-1");
+    let port = cluster.hubs.lock()[0].parse_port().unwrap();
+    let address = &cluster.load_client_config().hubs[0].address;
+    assert_eq!(*address, format!("127.0.0.1:{port}"));
+    assert!(reserve_port(port).is_err());
 }

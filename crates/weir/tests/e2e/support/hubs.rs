@@ -1,6 +1,7 @@
 //! Direct access to the hubs of a [`Cluster`]: generated check-ins, wire pushes and HTTP queries.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -265,9 +266,23 @@ impl Cluster {
         self.clone_with_config(name, &config)
     }
 
-    /// Starts the hub `name` alone, without waiting until it serves.
+    /// Starts the hub `name` alone, without waiting until it serves. Its log is part of the test's output.
     pub fn spawn_hub(&self, name: &str) -> ChildProcess {
-        ChildProcess::spawn(build_command(["hub", "--config"]).arg(self.get_hub_config(name)))
+        let mut command = build_command(["hub", "--config"]);
+        command.arg(self.get_hub_config(name));
+        let mut child = command
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        let name = name.to_owned();
+        std::thread::spawn(move || {
+            for line in lines.map_while(Result::ok) {
+                eprintln!("{name}: {line}");
+            }
+        });
+        ChildProcess(child)
     }
 
     /// Starts a second process of the hub `name`, whose configuration has the string values `changes`.
