@@ -348,44 +348,58 @@ mod tests {
         lock
     }
 
+    /// Runs `test`, and fails if it blocks for 60 s.
+    fn run_with_timeout(test: fn()) {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            test();
+            sender.send(())
+        });
+        receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+
     #[test]
     fn connection_beside_a_paused_client_times_out_if_the_daemon_is_paused_too() {
-        let directory = tempfile::tempdir().unwrap();
-        let listener = PipeListener::create(directory.path()).unwrap();
-        let _lock = lock_first_slot(&listener);
-        let result = PipeStream::connect(directory.path(), Duration::from_millis(100));
-        assert_eq!(result.err().unwrap().kind(), ErrorKind::WouldBlock);
+        run_with_timeout(|| {
+            let directory = tempfile::tempdir().unwrap();
+            let listener = PipeListener::create(directory.path()).unwrap();
+            let _lock = lock_first_slot(&listener);
+            let result = PipeStream::connect(directory.path(), Duration::from_millis(100));
+            assert_eq!(result.err().unwrap().kind(), ErrorKind::WouldBlock);
+        });
     }
 
     #[test]
     fn connection_beside_a_paused_client_succeeds() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut listener = PipeListener::create(directory.path()).unwrap();
-        let _lock = lock_first_slot(&listener);
-        let path = directory.path().to_owned();
-        let client =
-            std::thread::spawn(move || PipeStream::connect(&path, Duration::from_secs(60)));
-        let mut daemon_end = loop {
-            assert!(!client.is_finished());
-            listener.update_pairs().unwrap();
-            let pipes = listener.iterate_requests();
-            let mut descriptors =
-                Vec::from_iter(pipes.map(|pipe| PollFd::new(pipe, PollFlags::IN)));
-            let _ = poll(
-                &mut descriptors,
-                Timespec::try_from(POLL_INTERVAL).ok().as_ref(),
-            );
-            if let Some(index) = descriptors
-                .iter()
-                .position(|entry| !entry.revents().is_empty())
-            {
-                break listener.accept(index).unwrap();
-            }
-        };
-        let mut client_end = client.join().unwrap().unwrap();
-        daemon_end.write_all(b"reply").unwrap();
-        let mut reply = [0; 5];
-        client_end.read_exact(&mut reply).unwrap();
-        assert_eq!(&reply, b"reply");
+        run_with_timeout(|| {
+            let directory = tempfile::tempdir().unwrap();
+            let mut listener = PipeListener::create(directory.path()).unwrap();
+            let _lock = lock_first_slot(&listener);
+            let path = directory.path().to_owned();
+            let client =
+                std::thread::spawn(move || PipeStream::connect(&path, Duration::from_secs(60)));
+            let mut daemon_end = loop {
+                assert!(!client.is_finished());
+                listener.update_pairs().unwrap();
+                let pipes = listener.iterate_requests();
+                let mut descriptors =
+                    Vec::from_iter(pipes.map(|pipe| PollFd::new(pipe, PollFlags::IN)));
+                let _ = poll(
+                    &mut descriptors,
+                    Timespec::try_from(POLL_INTERVAL).ok().as_ref(),
+                );
+                if let Some(index) = descriptors
+                    .iter()
+                    .position(|entry| !entry.revents().is_empty())
+                {
+                    break listener.accept(index).unwrap();
+                }
+            };
+            let mut client_end = client.join().unwrap().unwrap();
+            daemon_end.write_all(b"reply").unwrap();
+            let mut reply = [0; 5];
+            client_end.read_exact(&mut reply).unwrap();
+            assert_eq!(&reply, b"reply");
+        });
     }
 }

@@ -221,7 +221,10 @@ fn checkout_waits_for_the_lock_of_a_running_git_and_never_deletes_it() {
     assert_eq!(bob.run_git("show :library.txt"), "old");
 
     std::thread::scope(|scope| {
-        scope.spawn(|| bob.run_json(&["checkout", "main"]));
+        let checkout = scope.spawn(|| bob.run_json(&["checkout", "main"]));
+        // Without this delay, git usually exits before the checkout has found its lock.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!checkout.is_finished());
         writeln!(git.stdin.take().unwrap(), "notes.log").unwrap();
         assert!(git.wait().unwrap().success());
     });
