@@ -78,6 +78,14 @@ pub(crate) enum SummaryCopy {
 }
 
 impl ArtifactLocation {
+    /// Returns the size of the record from which the gate takes the artifact's references.
+    pub(crate) fn get_scanned_bytes(&self) -> u32 {
+        match self.copy {
+            Some(SummaryCopy::Outline { length, .. }) => length,
+            Some(SummaryCopy::Whole { .. }) | None => self.extent.length,
+        }
+    }
+
     pub(crate) fn encode(&self) -> Value {
         let Extent {
             segment,

@@ -25,6 +25,7 @@ use weir_format::{Id, Kind, Manifest, Reference};
 pub use self::deferred::{Arrival, Deferred};
 pub use self::references::References;
 pub use self::report::{Missing, MissingPage, MissingResolver};
+pub(crate) use self::resolution::{find_open, remove_collapsed};
 use self::scan_jobs::ScanQueue;
 pub(crate) use self::scan_jobs::{ScanJob, ScanResult};
 pub use self::snapshot::GateSnapshot;

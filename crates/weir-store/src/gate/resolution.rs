@@ -27,7 +27,7 @@ fn get_table(reference: Reference) -> Table {
 }
 
 /// Returns those of `references` that have not been published as closed. `parents` are those of their manifest.
-pub(super) fn find_open(
+pub(crate) fn find_open(
     store: &Store,
     references: &[Reference],
     parents: &[Id],
@@ -76,7 +76,7 @@ pub(super) fn find_open(
 /// Removes the `references` that a collapse has copied: those in the links of its first parent's chain above its
 /// own baseline. Reading these links is faster even than cached lookups, and a branch's landings wait
 /// meanwhile (journal/design/landing-queue.md).
-pub(super) fn remove_collapsed(
+pub(crate) fn remove_collapsed(
     store: &Store,
     header: &ManifestHeader,
     references: &mut Vec<Reference>,

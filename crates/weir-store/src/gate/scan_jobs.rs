@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_format::{Artifact, Kind, Manifest};
+use weir_format::{Artifact, Id, Kind, Manifest};
 
 use super::resolution::{find_open, remove_collapsed};
 
@@ -85,6 +85,13 @@ pub(crate) struct ScanResult {
     /// Saves reading the manifest again to publish it.
     pub manifest: Option<Manifest>,
     pub lookup_count: usize,
+}
+
+impl ScanResult {
+    /// Returns the id of the scanned manifest, with that manifest or its outline.
+    pub(crate) fn take_manifest(&mut self) -> Option<(Id, Manifest)> {
+        Some((self.deferred.reference.id, self.manifest.take()?))
+    }
 }
 
 impl ScanJob {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_format::codec::{Reader, write_bytes, write_varint};
-use weir_format::{Encoding, FormatError, Id, Kind, Manifest, Origin, Record, Reference};
+use weir_format::{Encoding, FormatError, Id, Kind, ManifestHeader, Origin, Record, Reference};
 
 use super::Extent;
 use crate::store::build_outline;
@@ -101,7 +101,7 @@ impl<Body> Entry<Body> {
                     write_bytes(output, name.as_bytes());
                 }
                 if *is_outlined {
-                    assert!(omitted_ids.is_empty(), "a fetched batch omits no blob");
+                    assert!(omitted_ids.is_empty(), "an outlined batch omits no blob");
                     output.push(OUTLINED_BATCH_TAG);
                 } else if omitted_ids.is_empty() {
                     output.push(BATCH_TAG);
@@ -266,7 +266,9 @@ fn write_record_summary(
         output.extend_from_slice(&record.id.0);
     } else if is_outlined
         && record.kind == Kind::Manifest
-        && let outline = build_outline(Manifest::parse(record.decode_unverified(&[])?)?.header())?
+        && let outline = build_outline(&ManifestHeader::read_from(&mut Reader::new(
+            &record.decode_unverified(&[])?,
+        ))?)?
         && outline.id() != record.id
     {
         output.push(OUTLINE_TAG);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_format::{Artifact, Id, Kind, Manifest, Reference};
+use weir_format::{Artifact, Id, Manifest, Reference};
 
 use super::Store;
 use crate::StoreError;
@@ -73,13 +73,7 @@ impl Lookup for Store {
     }
 
     fn load_references(&self, reference: Reference) -> Option<References> {
-        let artifact = match reference.kind {
-            Kind::Manifest => {
-                Artifact::Manifest(self.read_outline_or_manifest(reference.id).ok()??)
-            }
-            _ => self.read_artifact(reference).ok()??,
-        };
-        match artifact {
+        match self.read_outline_or_artifact(reference).ok()?? {
             Artifact::Manifest(manifest) => Some(References::of_manifest(&manifest)),
             Artifact::ChunkList(chunk_list) => Some(References::of_chunk_list(&chunk_list)),
             Artifact::LedgerPage(page) => Some(References::of_ledger_page(&page)),

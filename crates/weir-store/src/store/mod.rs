@@ -60,6 +60,8 @@ pub(crate) struct Shared {
     pub loss: Mutex<Loss>,
     pub blob_senders: Mutex<Vec<Weak<BlobSender>>>,
     pub is_disk_full: AtomicBool,
+    /// Whether this process has called [`Store::mark_finalized`].
+    pub is_finalized: AtomicBool,
     failure: OnceLock<String>,
 }
 
@@ -89,6 +91,7 @@ impl Store {
             loss: Mutex::default(),
             blob_senders: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
+            is_finalized: AtomicBool::new(false),
             failure: OnceLock::new(),
             options,
         };
@@ -273,9 +276,12 @@ impl Store {
         Ok(items)
     }
 
-    /// Durably marks a hub's store as one of a finalized cluster, which no earlier release opens (I18).
+    /// Durably marks a hub's store as one of a finalized cluster, which no earlier release opens (I18). From then
+    /// until the store is closed, summaries keep only outlines of the manifests that follow their files.
     pub fn mark_finalized(&self) -> Result<(), StoreError> {
-        crate::format_file::write_finalized_format(&*self.shared.segments.disk)
+        crate::format_file::write_finalized_format(&*self.shared.segments.disk)?;
+        self.shared.is_finalized.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Fails the store, so that the next open rebuilds the index from the log. A read that

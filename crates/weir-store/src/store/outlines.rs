@@ -1,9 +1,10 @@
-//! Outlines: what the summary keeps of a fetched manifest whose files were all stored before it.
+//! Outlines: what the summary keeps of a manifest whose files were all stored before it.
 //!
 //! Such a manifest closes with its parents and its baseline. So the gate and the index need no second copy of its
-//! entries, which only the log then holds, like a blob (journal/design/leaf-growth.md).
+//! entries, which only the log then holds, like a blob. Scoped leaves write outlines of what they fetch
+//! (journal/design/leaf-growth.md), and hubs of every batch (journal/design/outlines-on-hubs.md).
 
-use weir_format::{Artifact, FormatError, Id, Manifest, ManifestHeader, Reference};
+use weir_format::{Artifact, FormatError, Id, Kind, Manifest, ManifestHeader, Reference};
 
 use super::{SKIPPED_ENTRIES_METADATA_KEY, Store};
 use crate::StoreError;
@@ -27,6 +28,19 @@ impl Store {
     /// Whether an outline that is published now proves that its files are stored. A skipped frame may have held one.
     pub(crate) fn trusts_outlines(&self) -> bool {
         self.get_metadata(SKIPPED_ENTRIES_METADATA_KEY).is_none()
+    }
+
+    /// Reads the form of an artifact from which the gate takes its references.
+    pub(crate) fn read_outline_or_artifact(
+        &self,
+        reference: Reference,
+    ) -> Result<Option<Artifact>, StoreError> {
+        match reference.kind {
+            Kind::Manifest => Ok(self
+                .read_outline_or_manifest(reference.id)?
+                .map(Artifact::Manifest)),
+            _ => self.read_artifact(reference),
+        }
     }
 
     /// Reads the outline of the manifest `id` if it has one, and otherwise the manifest. It needs only one intact file.

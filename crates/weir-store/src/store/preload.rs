@@ -144,8 +144,9 @@ impl Store {
     pub(crate) fn preload_entries(&self, entries: &[Entry<BatchSummary>]) -> bool {
         let records = || entries.iter().flat_map(Entry::get_records);
         let artifacts: Vec<_> = records()
-            .filter(|record| self.is_scanned_inline(record.extent.length as usize))
-            .filter_map(|record| record.copy.as_ref()?.1.decode(&[]).ok())
+            .filter_map(|record| Some(&record.copy.as_ref()?.1))
+            .filter(|copy| self.is_scanned_inline(copy.get_encoded_length()))
+            .filter_map(|copy| copy.decode(&[]).ok())
             .collect();
         let preload =
             || self.preload_publication(records().map(|record| record.reference), artifacts.iter());

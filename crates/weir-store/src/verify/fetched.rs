@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
-use weir_format::{Artifact, Entry, Kind, Manifest, Record, Reference, encode_records};
+use foldhash::HashMap;
+use weir_format::{Artifact, Entry, Manifest, Record, encode_records};
 
 use super::record::CopyPolicy;
 use super::{UnverifiedRecords, VerifiedRecords};
-use crate::gate::Lookup;
-use crate::{Presence, Store, StoreError};
+use crate::{Store, StoreError};
 
 /// For each manifest of a fetch, the indexes of the entries whose content was not stored when it was verified.
 #[derive(Clone, Debug, Default)]
@@ -65,72 +64,29 @@ impl Store {
         if has_changed {
             verified.body = encode_records(&verified.records);
         }
-        let mut unresolved = HashMap::default();
-        for manifest in list_manifests(&verified) {
+        let (mut unresolved, mut unresolved_contents) = (HashMap::default(), Vec::new());
+        for manifest in verified.list_manifests() {
             let mut indexes = Vec::new();
             for (index, entry) in manifest.entries().enumerate() {
                 if let Some(file) = entry.file
                     && !self.has_content(file.content)?
                 {
                     indexes.push(index);
+                    unresolved_contents.push(file.content);
                 }
             }
             unresolved.insert(manifest.id(), indexes);
         }
-        let entry_count = unresolved.values().map(Vec::len).sum();
+        let entry_count = unresolved_contents.len();
+        verified.unresolved_contents = Some(unresolved_contents);
         verified.unresolved_entries = UnresolvedEntries(Some(Arc::new(unresolved)));
         if let Some(blob_sender) = blob_sender {
-            let entries = list_manifests(&verified)
+            let entries = verified
+                .list_manifests()
                 .flat_map(|manifest| verified.unresolved_entries.list_entries(manifest));
             blob_sender.select_blobs(entry_count, entries);
             blob_sender.send_blobs(std::mem::take(&mut verified.subscribed_blobs));
         }
         Ok(verified)
     }
-
-    /// Whether the summary may keep only outlines of the manifests among `records`.
-    pub(crate) fn can_outline(&self, records: &VerifiedRecords) -> Result<bool, StoreError> {
-        if records.unresolved_entries.0.is_none() || list_manifests(records).next().is_none() {
-            return Ok(false);
-        }
-        let blobs = records
-            .records
-            .iter()
-            .filter(|record| record.kind == Kind::Blob);
-        let blobs: HashSet<Reference> = blobs.map(Record::reference).collect();
-        for manifest in list_manifests(records) {
-            // The gate may be in the middle of a stored manifest's references.
-            if self.get_presence(Reference::manifest(manifest.id()))? != Presence::Absent {
-                return Ok(false);
-            }
-            for entry in records.unresolved_entries.list_entries(manifest) {
-                if let Some(file) = entry.file
-                    && !blobs.contains(&file.content)
-                    && !self.has_content(file.content)?
-                {
-                    return Ok(false);
-                }
-            }
-        }
-        Ok(true)
-    }
-
-    /// Whether the log has all of a file's `content`, once what is staged is durable.
-    fn has_content(&self, content: Reference) -> Result<bool, StoreError> {
-        let is_stored = matches!(
-            self.get_presence(content)?,
-            Presence::Staged | Presence::Durable
-        );
-        Ok(is_stored && (content.kind == Kind::Blob || self.is_complete(content)))
-    }
-}
-
-fn list_manifests(records: &VerifiedRecords) -> impl Iterator<Item = &Manifest> {
-    records
-        .artifacts
-        .iter()
-        .filter_map(|artifact| match artifact {
-            Artifact::Manifest(manifest) => Some(manifest),
-            _ => None,
-        })
 }

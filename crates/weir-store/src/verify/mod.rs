@@ -1,6 +1,7 @@
 //! Verification of arriving records (I1, I2). It runs on any thread, so the writer hashes nothing.
 
 mod fetched;
+mod outlining;
 mod record;
 mod schedule;
 mod subscription;
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use weir_format::limits::MAX_DECODED_BATCH_BYTES;
 use weir_format::{
-    Artifact, FormatError, Id, Kind, Record, Reference, encode_records, parse_records,
+    Artifact, FormatError, Id, Kind, Manifest, Record, Reference, encode_records, parse_records,
 };
 
 pub use self::fetched::UnresolvedEntries;
@@ -59,6 +60,8 @@ pub struct VerifiedRecords {
     /// Whether [`VerifiedRecords::retain`] has removed a record, which may be a base.
     pub(crate) has_removed_records: bool,
     pub(crate) unresolved_entries: UnresolvedEntries,
+    /// The manifests' file contents that were not stored when they were verified. `None` rules out outlines.
+    pub(crate) unresolved_contents: Option<Vec<Reference>>,
     /// The blobs that a [`BlobSubscription`] is to get.
     pub(crate) subscribed_blobs: Vec<FetchedBlob>,
 }
@@ -95,6 +98,13 @@ impl VerifiedRecords {
             .iter()
             .map(|artifact| artifact.content().len())
             .sum()
+    }
+
+    fn list_manifests(&self) -> impl Iterator<Item = &Manifest> {
+        self.artifacts.iter().filter_map(|artifact| match artifact {
+            Artifact::Manifest(manifest) => Some(manifest),
+            _ => None,
+        })
     }
 
     /// Returns the artifacts whose references the writer of `store` scans itself.
@@ -158,6 +168,10 @@ impl VerifiedRecords {
         let mut result = Self {
             records: Vec::with_capacity(parts.iter().map(|part| part.records.len()).sum()),
             artifacts: Vec::with_capacity(parts.iter().map(|part| part.artifacts.len()).sum()),
+            unresolved_contents: (parts.iter_mut())
+                .map(|part| part.unresolved_contents.take())
+                .collect::<Option<Vec<_>>>()
+                .map(|contents| contents.concat()),
             ..Self::default()
         };
         let mut body = Vec::with_capacity(parts.iter().map(|part| part.body.len()).sum());
@@ -203,7 +217,11 @@ impl Store {
         &self,
         bodies: Vec<UnverifiedRecords>,
     ) -> Vec<Result<VerifiedRecords, StoreError>> {
-        self.verify_with_policy(bodies, CopyPolicy::Add, None)
+        let mut results = self.verify_with_policy(bodies, CopyPolicy::Add, None);
+        for verified in results.iter_mut().flatten() {
+            verified.unresolved_contents = self.find_unresolved_contents(verified);
+        }
+        results
     }
 
     fn verify_with_policy(

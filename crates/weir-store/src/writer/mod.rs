@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use weir_format::limits::MAX_LOG_ENTRY_BYTES;
 use weir_format::{
     Artifact, Batch, FormatError, Id, Kind, Origin, Record, Reference, VersionVector,
@@ -144,7 +144,7 @@ impl StoreWriter {
             body: records.body.clone(),
         };
         let omitted_ids = self.omit_stored_blobs(&batch, &mut records)?;
-        let is_outlined = origin == Origin::LOCAL && self.store.can_outline(&records)?;
+        let is_outlined = omitted_ids.is_empty() && self.store.can_outline(&records)?;
         let local_copies = std::mem::take(&mut records.local_copies);
         if !local_copies.is_empty() {
             let copies = VerifiedRecords {
@@ -352,7 +352,11 @@ impl StoreWriter {
         while let Some(result) = self.maintenance.pop_scan_result(&self.store) {
             visible.extend(visibility::promote_scanned(&self.store, 1, result)?);
         }
-        visible.extend(visibility::promote(&self.store, step_size, &[])?);
+        visible.extend(visibility::promote(
+            &self.store,
+            step_size,
+            &HashMap::default(),
+        )?);
         self.maintenance.count_promotion_step(&self.store);
         let durable_position = self
             .store

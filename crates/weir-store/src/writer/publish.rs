@@ -1,7 +1,7 @@
 //! Applies a durable frame to the index and the gate. A flush and a replay run this same code.
 
 use foldhash::HashMap;
-use weir_format::{Artifact, Kind, Manifest, Origin, Pusher, Reference, VersionVector};
+use weir_format::{Artifact, Id, Kind, Manifest, Origin, Pusher, Reference, VersionVector};
 
 use super::visibility;
 use crate::gate::{CLOSURE_WORK, Gate, References};
@@ -42,7 +42,7 @@ pub(super) fn publish_frame(
             .into_iter()
             .map(|artifact| (artifact.reference(), artifact))
             .collect(),
-        manifests: Vec::new(),
+        manifests: HashMap::default(),
         streams: VersionVector::default(),
         reference_count: 0,
         published: Published {
@@ -81,8 +81,8 @@ struct Publisher<'a> {
     /// For each record that is yet to be applied, whether a run or a frozen memtable has its artifact.
     are_in_layers: std::vec::IntoIter<bool>,
     artifacts: HashMap<Reference, Artifact>,
-    /// The manifests that are new in this frame.
-    manifests: Vec<Manifest>,
+    /// The manifests that are new in this frame, or their outlines.
+    manifests: HashMap<Id, Manifest>,
     /// The streams that this frame advances.
     streams: VersionVector,
     reference_count: usize,
@@ -249,20 +249,8 @@ impl Publisher<'_> {
             gate.add_blob(record.reference.id);
             return Ok(());
         };
-        if record.is_outlined() {
-            let references = match copy.decode(&[])? {
-                Artifact::Manifest(outline) if self.store.trusts_outlines() => {
-                    Some(References::of_manifest(&outline))
-                }
-                _ => None,
-            };
-            if let Some(Artifact::Manifest(manifest)) = self.artifacts.remove(&record.reference) {
-                self.manifests.push(manifest);
-            }
-            gate.add(record.reference, arrival.clone(), references);
-            return Ok(());
-        }
-        if record.extent.length > self.store.shared.options.max_inline_scan_bytes
+        if (!self.store.is_scanned_inline(copy.get_encoded_length())
+            || (record.is_outlined() && !self.store.trusts_outlines()))
             && matches!(record.reference.kind, Kind::Manifest | Kind::ChunkList)
         {
             gate.add(record.reference, arrival.clone(), None);
@@ -270,12 +258,12 @@ impl Publisher<'_> {
         }
         let references = match self
             .artifacts
-            .remove(&record.reference)
+            .remove(&copy.reference())
             .map_or_else(|| copy.decode(&[]), Ok)?
         {
             Artifact::Manifest(manifest) => {
                 let references = References::of_manifest(&manifest);
-                self.manifests.push(manifest);
+                self.manifests.insert(record.reference.id, manifest);
                 references
             }
             Artifact::ChunkList(chunk_list) => References::of_chunk_list(&chunk_list),

@@ -78,7 +78,7 @@ impl Lookup for IndexView<'_> {
         let is_large = || {
             matches!(
                 self.get(Table::Artifacts, &make_reference_key(reference)),
-                Ok(Some(value)) if ArtifactLocation::decode(&value).extent.length > max_bytes
+                Ok(Some(value)) if ArtifactLocation::decode(&value).get_scanned_bytes() > max_bytes
             )
         };
         if self.store.expects_cold_reads() {
@@ -90,7 +90,7 @@ impl Lookup for IndexView<'_> {
 
     fn is_cached(&self, reference: Reference, is_scan_complete: bool) -> bool {
         let preload = || {
-            let Ok(Some(artifact)) = self.store.read_artifact(reference) else {
+            let Ok(Some(artifact)) = self.store.read_outline_or_artifact(reference) else {
                 return;
             };
             if is_scan_complete {

@@ -12,20 +12,17 @@ use crate::schema::{
 };
 use crate::{Arrival, ManifestInfo, ScopeRecord, Store, StoreError};
 
-/// Runs the gate for `work_budget`, and returns the manifests that became visible. `known_manifests` saves reads.
+/// Runs the gate for `work_budget`, and returns the manifests that became visible. `known_manifests` has
+/// manifests or their outlines, and saves reads.
 pub(super) fn promote(
     store: &Store,
     work_budget: usize,
-    known_manifests: &[Manifest],
+    known_manifests: &HashMap<Id, Manifest>,
 ) -> Result<Vec<Id>, StoreError> {
     // The lock is held until all are published, so that no reader finds a manifest neither deferred nor visible.
     let mut gate = store.shared.gate.lock();
     let closed = gate.promote(&IndexView::new(store), work_budget);
     store.check_failure()?;
-    let known_manifests: HashMap<_, _> = known_manifests
-        .iter()
-        .map(|manifest| (manifest.id(), manifest))
-        .collect();
     let (mut visible, mut previous_parent) = (Vec::new(), None);
     for reference @ Reference { id, kind } in closed {
         if kind != Kind::Manifest {
@@ -37,7 +34,7 @@ pub(super) fn promote(
             continue;
         }
         let manifest = match known_manifests.get(&id) {
-            Some(&manifest) => Some(manifest.clone()),
+            Some(manifest) => Some(manifest.clone()),
             None => store.read_outline_or_manifest(id).ok().flatten(),
         };
         match manifest {
@@ -66,9 +63,9 @@ pub(super) fn promote_scanned(
     work_budget: usize,
     mut result: ScanResult,
 ) -> Result<Vec<Id>, StoreError> {
-    let manifest = result.manifest.take();
+    let known_manifests = HashMap::from_iter(result.take_manifest());
     store.shared.gate.lock().queue_scan_result(result);
-    promote(store, work_budget, manifest.as_slice())
+    promote(store, work_budget, &known_manifests)
 }
 
 /// Does all the gate's work and its jobs on the calling thread, and returns the manifests that became visible.
@@ -79,7 +76,11 @@ pub(super) fn promote_until_idle(store: &Store) -> Result<Vec<Id>, StoreError> {
     loop {
         store.check_failure()?;
         while gate.lock().has_work() {
-            visible.extend(promote(store, options.promotion_step_size, &[])?);
+            visible.extend(promote(
+                store,
+                options.promotion_step_size,
+                &HashMap::default(),
+            )?);
         }
         let Some(job) = gate.lock().poll_scan_job() else {
             return Ok(visible);
