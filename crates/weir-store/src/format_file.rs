@@ -52,13 +52,19 @@ pub(crate) fn write_format(disk: &dyn Disk) -> Result<(), StoreError> {
     create_file(disk, VERSION).map_err(|error| StoreError::from_io("create the store", &error))
 }
 
+/// Whether `disk` has the file of [`write_finalized_format`].
+pub(crate) fn has_finalized_format(disk: &dyn Disk) -> bool {
+    disk.get_size(&format!("{PREFIX}{FINALIZED_VERSION}"))
+        .is_ok()
+}
+
 /// Durably marks `disk` as a store that no earlier release may open.
 pub(crate) fn write_finalized_format(disk: &dyn Disk) -> Result<(), StoreError> {
-    let result = match disk.get_size(&format!("{PREFIX}{FINALIZED_VERSION}")) {
-        Ok(_) => Ok(()),
-        Err(_) => create_file(disk, FINALIZED_VERSION),
-    };
-    result.map_err(|error| StoreError::from_io("mark the store as finalized", &error))
+    if has_finalized_format(disk) {
+        return Ok(());
+    }
+    create_file(disk, FINALIZED_VERSION)
+        .map_err(|error| StoreError::from_io("mark the store as finalized", &error))
 }
 
 fn create_file(disk: &dyn Disk, version: &str) -> std::io::Result<()> {

@@ -30,6 +30,7 @@ pub(crate) use self::loss::{
 pub(crate) use self::outlines::build_outline;
 use crate::base_cache::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
+use crate::format_file::{has_finalized_format, write_finalized_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};
 use crate::log::Segments;
@@ -60,7 +61,7 @@ pub(crate) struct Shared {
     pub loss: Mutex<Loss>,
     pub blob_senders: Mutex<Vec<Weak<BlobSender>>>,
     pub is_disk_full: AtomicBool,
-    /// Whether this process has called [`Store::mark_finalized`].
+    /// See [`Store::mark_finalized`].
     pub is_finalized: AtomicBool,
     failure: OnceLock<String>,
 }
@@ -81,6 +82,7 @@ impl Store {
         gate: Gate,
     ) -> Self {
         let shared = Shared {
+            is_finalized: has_finalized_format(&*segments.disk).into(),
             segments,
             gate: Mutex::new(gate),
             damaged: RwLock::default(),
@@ -91,7 +93,6 @@ impl Store {
             loss: Mutex::default(),
             blob_senders: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
-            is_finalized: AtomicBool::new(false),
             failure: OnceLock::new(),
             options,
         };
@@ -277,9 +278,9 @@ impl Store {
     }
 
     /// Durably marks a hub's store as one of a finalized cluster, which no earlier release opens (I18). From then
-    /// until the store is closed, summaries keep only outlines of the manifests that follow their files.
+    /// on, summaries keep only outlines of the manifests that follow their files.
     pub fn mark_finalized(&self) -> Result<(), StoreError> {
-        crate::format_file::write_finalized_format(&*self.shared.segments.disk)?;
+        write_finalized_format(&*self.shared.segments.disk)?;
         self.shared.is_finalized.store(true, Ordering::Relaxed);
         Ok(())
     }

@@ -5,7 +5,8 @@ use weir_store::disk::{Disk, DiskOperation, MemoryDisk};
 use weir_store::{Presence, StoreError};
 
 use crate::support::{
-    ORIGIN, Workload, append, list_files, open, remove_index, try_open, zero_file,
+    ORIGIN, Workload, append, create_finalized_disk, list_files, open, remove_index, try_open,
+    zero_file,
 };
 
 const COMMIT_COUNT: usize = 36;
@@ -47,10 +48,19 @@ fn check_recovery(workload: &Workload, disk: &MemoryDisk, durable_sequence: u64)
 
 #[test]
 fn a_crash_at_every_write_loses_nothing_that_was_durable() {
+    check_crash_at_every_write(MemoryDisk::new);
+}
+
+#[test]
+fn a_crash_at_every_write_of_a_finalized_hub_loses_nothing_that_was_durable() {
+    check_crash_at_every_write(create_finalized_disk);
+}
+
+fn check_crash_at_every_write(create_disk: fn(u64) -> MemoryDisk) {
     let workload = Workload::generate(1, COMMIT_COUNT);
     for mutation_count in 0.. {
         for is_power_lost in [false, true] {
-            let disk = MemoryDisk::new(mutation_count);
+            let disk = create_disk(mutation_count);
             disk.crash_after(mutation_count);
             let durable_sequence = deliver_until_error(&workload, &disk);
             if !disk.has_crashed() {

@@ -5,12 +5,20 @@ use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{Presence, StoreError, StoreWriter, verify_log};
 
 use crate::support::{
-    ORIGIN, Workload, append, commit, list_files, make_blob, make_header, make_manifest, open,
-    remove_index, scrub_store, sync_all_files, try_open, zero_file,
+    ORIGIN, Workload, append, commit, create_finalized_disk, list_files, make_blob, make_header,
+    make_manifest, open, remove_index, scrub_store, sync_all_files, try_open, zero_file,
 };
 
 pub fn create_synced_disk(workload: &Workload) -> MemoryDisk {
-    let disk = MemoryDisk::new(0);
+    fill_disk(workload, MemoryDisk::new(0))
+}
+
+/// Returns one store whose summaries have whole manifests, and one with outlines.
+pub fn create_synced_disks(workload: &Workload) -> [MemoryDisk; 2] {
+    [MemoryDisk::new(0), create_finalized_disk(0)].map(|disk| fill_disk(workload, disk))
+}
+
+fn fill_disk(workload: &Workload, disk: MemoryDisk) -> MemoryDisk {
     workload.deliver(&mut open(&disk));
     sync_all_files(&disk);
     disk
@@ -67,7 +75,12 @@ fn check_damaged_store(workload: &Workload, disk: &MemoryDisk) {
 #[test]
 fn a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
     let workload = Workload::generate(5, 20);
-    let original = create_synced_disk(&workload);
+    for disk in create_synced_disks(&workload) {
+        check_flipped_bits(&workload, &disk);
+    }
+}
+
+fn check_flipped_bits(workload: &Workload, original: &MemoryDisk) {
     for name in original.list().unwrap() {
         let step = if name.ends_with(".run") { 2003 } else { 41 };
         for offset in (0..original.read_file(&name).unwrap().len() as u64).step_by(step) {
@@ -77,7 +90,7 @@ fn a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
             if offset % 2 == 1 && !name.ends_with(".run") {
                 remove_index(&disk);
             }
-            check_damaged_store(&workload, &disk);
+            check_damaged_store(workload, &disk);
         }
     }
 }
@@ -85,7 +98,12 @@ fn a_flipped_bit_anywhere_is_repaired_with_or_without_the_index() {
 #[test]
 fn a_zeroed_truncated_or_missing_file_is_repaired() {
     let workload = Workload::generate(6, 30);
-    let original = create_synced_disk(&workload);
+    for disk in create_synced_disks(&workload) {
+        check_damaged_files(&workload, &disk);
+    }
+}
+
+fn check_damaged_files(workload: &Workload, original: &MemoryDisk) {
     for name in original
         .list()
         .unwrap()
@@ -108,7 +126,7 @@ fn a_zeroed_truncated_or_missing_file_is_repaired() {
             if !keeps_index {
                 remove_index(&disk);
             }
-            check_damaged_store(&workload, &disk);
+            check_damaged_store(workload, &disk);
         }
     }
 }
@@ -127,19 +145,24 @@ fn the_scrub_restores_lost_summaries() {
 #[test]
 fn a_frame_that_both_files_lose_is_reported_and_received_again() {
     let workload = Workload::generate(8, 30);
-    let disk = create_synced_disk(&workload);
+    for disk in create_synced_disks(&workload) {
+        check_lost_first_frame(&workload, &disk);
+    }
+}
+
+fn check_lost_first_frame(workload: &Workload, disk: &MemoryDisk) {
     for suffix in [".log", ".summary"] {
-        disk.open(&list_files(&disk, suffix)[0])
+        disk.open(&list_files(disk, suffix)[0])
             .unwrap()
             .write_all_at(&[0; 600], 0)
             .unwrap();
     }
-    remove_index(&disk);
-    let (mut writer, report) = try_open(&disk).unwrap();
+    remove_index(disk);
+    let (mut writer, report) = try_open(disk).unwrap();
     assert!(report.lost_entry_count > 0);
     writer.request_checkpoint();
     writer.run_jobs().unwrap();
-    let (mut writer, next_report) = try_open(&disk).unwrap();
+    let (mut writer, next_report) = try_open(disk).unwrap();
     assert_eq!(
         next_report.lost_entry_count, report.lost_entry_count,
         "a checkpoint does not settle the loss"
@@ -149,27 +172,32 @@ fn a_frame_that_both_files_lose_is_reported_and_received_again() {
         0,
         "the vector ends at the gap"
     );
-    assert!(!verify_log(&disk).unwrap().violations.is_empty());
+    assert!(!verify_log(disk).unwrap().violations.is_empty());
     workload.deliver(&mut writer);
     assert_eq!(
-        verify_log(&disk).unwrap().violations,
+        verify_log(disk).unwrap().violations,
         ["log entries 1 to 2 are lost"]
     );
     writer.mark_loss_resolved().unwrap();
     writer.flush().unwrap();
-    workload.check_store(writer.store(), &disk);
-    remove_index(&disk);
-    workload.check_store(open(&disk).store(), &disk);
+    workload.check_store(writer.store(), disk);
+    remove_index(disk);
+    workload.check_store(open(disk).store(), disk);
 }
 
 #[test]
 fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_before_a_checkpoint() {
     let workload = Workload::generate(10, 30);
-    let original = create_synced_disk(&workload);
-    let mut writer = open(&original);
+    for disk in create_synced_disks(&workload) {
+        check_lost_segments(&workload, &disk);
+    }
+}
+
+fn check_lost_segments(workload: &Workload, original: &MemoryDisk) {
+    let mut writer = open(original);
     writer.request_checkpoint();
     writer.run_jobs().unwrap();
-    for name in list_files(&original, ".log") {
+    for name in list_files(original, ".log") {
         let disk = original.snapshot(0);
         for name in [name.replace(".log", ".summary"), name] {
             zero_file(&disk, &name);
@@ -179,7 +207,7 @@ fn the_scrub_finds_the_artifacts_and_batches_of_frames_that_both_files_lose_befo
         assert!(writer.store().get_status().damaged_count > 0);
         workload.check_visible_index(writer.store());
         // A delta on a lost base is readable again once the base is repaired.
-        repair_store(&workload, &mut writer);
+        repair_store(workload, &mut writer);
         for (&reference, artifact) in &workload.artifacts {
             assert_eq!(
                 writer.store().read_artifact(reference).unwrap().as_ref(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
-use weir_format::{Kind, Origin, Record, encode_records};
+use weir_format::{Kind, ManifestHeader, Origin, Record, encode_records};
 use weir_store::disk::MemoryDisk;
 use weir_store::{
     Arrival, Store, StoreError, StoreOptions, StoreWriter, SubscriptionOptions, VerifiedRecords,
@@ -15,8 +15,8 @@ use weir_store::{
 
 use crate::damage::repair_store;
 use crate::support::{
-    Workload, list_files, make_blob, make_delta, make_header, make_manifest, open, remove_index,
-    scrub_store, sync_all_files,
+    Workload, commit, create_finalized_disk, list_files, make_blob, make_delta, make_header,
+    make_manifest, open, remove_index, scrub_store, sync_all_files,
 };
 
 fn verify_fetched(store: &Store, records: &[Record]) -> VerifiedRecords {
@@ -44,7 +44,7 @@ fn open_leaf(disk: &MemoryDisk) -> StoreWriter {
 }
 
 /// Returns the records of `file_count` blobs, and that of their manifest.
-fn make_commit(file_count: usize) -> (Vec<Record>, Record) {
+pub fn make_commit(file_count: usize) -> (Vec<Record>, Record) {
     let blobs =
         (0..file_count).map(|index| Record::from_artifact(&make_blob(format!("blob {index}"))));
     let blobs = Vec::from_iter(blobs);
@@ -53,7 +53,7 @@ fn make_commit(file_count: usize) -> (Vec<Record>, Record) {
     (blobs, Record::from_artifact(&manifest))
 }
 
-fn count_summary_bytes(disk: &MemoryDisk) -> usize {
+pub fn count_summary_bytes(disk: &MemoryDisk) -> usize {
     let names = list_files(disk, ".summary");
     names
         .iter()
@@ -62,7 +62,7 @@ fn count_summary_bytes(disk: &MemoryDisk) -> usize {
 }
 
 /// Flips a bit in the first occurrence of `pattern` in the first file with `suffix`.
-fn damage_pattern(disk: &MemoryDisk, suffix: &str, pattern: &[u8]) {
+pub fn damage_pattern(disk: &MemoryDisk, suffix: &str, pattern: &[u8]) {
     let name = &list_files(disk, suffix)[0];
     let content = disk.read_file(name).unwrap();
     let offset = content
@@ -81,6 +81,26 @@ fn the_entries_of_a_manifest_that_follows_its_blobs_are_stored_once() {
     fetch_records(&mut writer, std::slice::from_ref(&manifest));
     assert_eq!(writer.store().is_visible(manifest.id), Ok(true));
     assert!(count_summary_bytes(&disk) < summary_bytes + 200);
+}
+
+#[test]
+fn an_imported_commit_is_found_by_its_git_id_after_a_replay() {
+    let git_id = "ab".repeat(20);
+    let mut header = make_header("main", 0, &[]);
+    header.extensions.insert(
+        ManifestHeader::GIT_ID_EXTENSION.into(),
+        git_id.clone().into(),
+    );
+    let manifest = Record::from_artifact(&make_manifest(&header, &[]));
+    let (leaf_disk, hub_disk) = (MemoryDisk::new(0), create_finalized_disk(0));
+    fetch_records(&mut open(&leaf_disk), std::slice::from_ref(&manifest));
+    commit(&mut open(&hub_disk), std::slice::from_ref(&manifest));
+    for disk in [leaf_disk, hub_disk] {
+        assert_eq!(
+            open(&disk).store().find_imported(&git_id),
+            Ok(Some(manifest.id))
+        );
+    }
 }
 
 #[test]

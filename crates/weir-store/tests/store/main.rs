@@ -11,6 +11,7 @@ mod io_errors;
 mod mapped_runs;
 mod model;
 mod mutation;
+mod outlines;
 mod own_writes;
 mod queries;
 mod scope;

@@ -6,11 +6,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use weir_store::disk::MemoryDisk;
 
-use crate::support::{ORIGIN, Workload, append, open, remove_index, try_open};
+use crate::support::{
+    ORIGIN, Workload, append, create_finalized_disk, open, remove_index, try_open,
+};
 
-fn run_interleaving(seed: u64) {
+fn run_interleaving(seed: u64, disk: MemoryDisk) {
     let workload = Workload::generate(seed, 80);
-    let (disk, mut random) = (MemoryDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut writer = open(&disk);
     let (mut flush_job, mut flush_result, mut durable_frame) = (None, None, None);
     let (mut jobs, mut job_results) = (Vec::new(), Vec::new());
@@ -94,6 +96,7 @@ fn every_interleaving_matches_the_model() {
         std::env::var("WEIR_STORE_SEED_COUNT").map_or(100, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
-        run_interleaving(seed);
+        run_interleaving(seed, MemoryDisk::new(seed));
+        run_interleaving(seed, create_finalized_disk(seed));
     }
 }

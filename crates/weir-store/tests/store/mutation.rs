@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use weir_store::disk::{Disk, MemoryDisk};
 use weir_store::{Store, StoreError, verify_log};
 
-use crate::damage::create_synced_disk;
+use crate::damage::create_synced_disks;
 use crate::support::{ORIGIN, Workload, remove_index, scrub_store, sync_all_files, try_open};
 
 const SEED_COUNT: u64 = 1000;
@@ -88,7 +88,12 @@ fn check_answers(workload: &Workload, store: &Store) -> bool {
 #[test]
 fn mutated_files_give_right_answers_or_errors() {
     let workload = Workload::generate(9, 30);
-    let original = create_synced_disk(&workload);
+    for disk in create_synced_disks(&workload) {
+        check_mutations(&workload, &disk);
+    }
+}
+
+fn check_mutations(workload: &Workload, original: &MemoryDisk) {
     let mut outcome_counts = [0; 2];
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
@@ -103,12 +108,12 @@ fn mutated_files_give_right_answers_or_errors() {
         sync_all_files(&disk);
         drop(verify_log(&disk));
         let (mut writer, _) = try_open(&disk).unwrap();
-        check_answers(&workload, writer.store());
+        check_answers(workload, writer.store());
         if let Err(error) = scrub_store(&mut writer) {
             assert!(matches!(error, StoreError::Failed { .. }), "{error}");
             writer = try_open(&disk).unwrap().0;
         }
-        outcome_counts[usize::from(check_answers(&workload, writer.store()))] += 1;
+        outcome_counts[usize::from(check_answers(workload, writer.store()))] += 1;
     }
     assert!(
         outcome_counts.iter().all(|&count| count > SEED_COUNT / 20),

@@ -26,6 +26,13 @@ pub fn open(disk: &MemoryDisk) -> StoreWriter {
     try_open(disk).unwrap().0
 }
 
+/// Returns a disk with the empty store of a finalized hub, which writes outlines.
+pub fn create_finalized_disk(seed: u64) -> MemoryDisk {
+    let disk = MemoryDisk::new(seed);
+    open(&disk).store().mark_finalized().unwrap();
+    disk
+}
+
 /// Stages `records` as the next batch of `origin`.
 pub fn append(
     writer: &mut StoreWriter,
