@@ -107,15 +107,21 @@ impl VerifiedRecords {
         })
     }
 
-    /// Returns the artifacts whose references the writer of `store` scans itself.
-    fn list_inline_artifacts(&self, store: &Store) -> impl Iterator<Item = &Artifact> {
+    /// Returns the artifacts whose references the writer of `store` scans itself, or else the others.
+    fn list_artifacts_by_scan(
+        &self,
+        store: &Store,
+        is_inline: bool,
+    ) -> impl Iterator<Item = &Artifact> {
         let records = self
             .records
             .iter()
             .filter(|record| record.kind != Kind::Blob);
         records
             .zip(&self.artifacts)
-            .filter(|(record, _)| store.is_scanned_inline(record.get_encoded_length()))
+            .filter(move |(record, _)| {
+                store.is_scanned_inline(record.get_encoded_length()) == is_inline
+            })
             .map(|(_, artifact)| artifact)
     }
 
@@ -220,6 +226,12 @@ impl Store {
         let mut results = self.verify_with_policy(bodies, CopyPolicy::Add, None);
         for verified in results.iter_mut().flatten() {
             verified.unresolved_contents = self.find_unresolved_contents(verified);
+            if verified.unresolved_contents.is_some() {
+                // The writer scans an outline itself, however large its manifest is.
+                for artifact in verified.list_artifacts_by_scan(self, false) {
+                    self.preload_closure(artifact);
+                }
+            }
         }
         results
     }
@@ -276,7 +288,7 @@ impl Store {
             verified()
                 .flat_map(VerifiedRecords::records)
                 .map(Record::reference),
-            verified().flat_map(|records| records.list_inline_artifacts(self)),
+            verified().flat_map(|records| records.list_artifacts_by_scan(self, true)),
         );
         results
     }
