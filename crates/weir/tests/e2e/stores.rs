@@ -176,6 +176,36 @@ fn a_running_hub_repairs_the_damage_that_verify_reports() {
 }
 
 #[test]
+fn a_manifest_that_a_hub_stores_once_stays_visible_after_damage_and_is_repaired_from_a_peer() {
+    let cluster = Cluster::start(2);
+    let data_directory = cluster.get_hub("hub-1").data_directory;
+    crate::support::wait_until("hub-1 has marked its store as finalized", || {
+        (data_directory.join("weir-store-format-2-finalized-at-0.6.0")).exists()
+    });
+    let check_in = cluster.push_check_in("hub-2", "a message that no outline has");
+    cluster.assert_converged(&["hub-1", "hub-2"], std::slice::from_ref(&check_in));
+    cluster.kill_hub("hub-1");
+    let payload = &check_in.records.last().unwrap().payload[..];
+    let has_payload = |entry: &fs::DirEntry| {
+        let content = fs::read(entry.path()).unwrap_or_default();
+        content.windows(payload.len()).any(|window| window == payload)
+    };
+    let entries = fs::read_dir(&data_directory).unwrap().map(Result::unwrap);
+    assert_eq!(entries.filter(has_payload).count(), 1);
+    damage_stored_blob(&data_directory, payload, flip_bit);
+    cluster.restart();
+
+    let agent = cluster.clone_agent("agent", &["--hub", "hub-1", "--branch", "main", "--depth", "1"]);
+    for (path, expected) in &check_in.files {
+        assert!(fs::read(agent.directory.join(path)).unwrap() == *expected, "{path}");
+    }
+    cluster.wait_for_status("hub-1", "has repaired the manifest", |status| {
+        status.damaged_count == 0 && status.node.counters.repaired_artifact_count == 1
+    });
+    cluster.assert_converged(&["hub-1", "hub-2"], &[check_in]);
+}
+
+#[test]
 fn a_hub_takes_a_scrub_request_and_a_directory_without_a_store_gets_none() {
     let cluster = Cluster::start(2);
     cluster.signal_hub("hub-1", Signal::STOP);
