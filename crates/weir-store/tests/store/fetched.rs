@@ -95,10 +95,11 @@ fn an_imported_commit_is_found_by_its_git_id_after_a_replay() {
     let (leaf_disk, hub_disk) = (MemoryDisk::new(0), create_finalized_disk(0));
     fetch_records(&mut open(&leaf_disk), std::slice::from_ref(&manifest));
     commit(&mut open(&hub_disk), std::slice::from_ref(&manifest));
-    for disk in [leaf_disk, hub_disk] {
+    for (role, disk) in [("leaf", leaf_disk), ("hub", hub_disk)] {
         assert_eq!(
             open(&disk).store().find_imported(&git_id),
-            Ok(Some(manifest.id))
+            Ok(Some(manifest.id)),
+            "{role}"
         );
     }
 }

@@ -157,7 +157,11 @@ fn the_writer_neither_waits_for_the_disk_nor_needs_a_job_to_promote_a_large_outl
         sync_all_files(&disk);
         if is_cache_evicted {
             disk.evict_cache();
-            writer.store().read_artifact(child.reference()).unwrap();
+            // Only the log's copy is cached.
+            let store = writer.store();
+            store.preload([child.reference()], |&reference| {
+                store.read_artifact(reference)
+            });
         }
         append(&mut writer, ORIGIN, &[parent]).unwrap();
         let result = writer.begin_flush().unwrap().run();

@@ -188,16 +188,24 @@ fn a_manifest_that_a_hub_stores_once_stays_visible_after_damage_and_is_repaired_
     let payload = &check_in.records.last().unwrap().payload[..];
     let has_payload = |entry: &fs::DirEntry| {
         let content = fs::read(entry.path()).unwrap_or_default();
-        content.windows(payload.len()).any(|window| window == payload)
+        content
+            .windows(payload.len())
+            .any(|window| window == payload)
     };
     let entries = fs::read_dir(&data_directory).unwrap().map(Result::unwrap);
     assert_eq!(entries.filter(has_payload).count(), 1);
     damage_stored_blob(&data_directory, payload, flip_bit);
     cluster.restart();
 
-    let agent = cluster.clone_agent("agent", &["--hub", "hub-1", "--branch", "main", "--depth", "1"]);
+    let agent = cluster.clone_agent(
+        "agent",
+        &["--hub", "hub-1", "--branch", "main", "--depth", "1"],
+    );
     for (path, expected) in &check_in.files {
-        assert!(fs::read(agent.directory.join(path)).unwrap() == *expected, "{path}");
+        assert!(
+            fs::read(agent.directory.join(path)).unwrap() == *expected,
+            "{path}"
+        );
     }
     cluster.wait_for_status("hub-1", "has repaired the manifest", |status| {
         status.damaged_count == 0 && status.node.counters.repaired_artifact_count == 1
