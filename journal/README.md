@@ -97,6 +97,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [new-branch-names](design/new-branch-names.md) | A new branch never joins a protected one |
 | [node-runtime](design/node-runtime.md) | The runtime around the state machines |
 | [ordered-cancellation](design/ordered-cancellation.md) | The cancellation of a fork is an entry in the tip log |
+| [outlines-on-hubs](design/outlines-on-hubs.md) | Storing a manifest once on a hub |
 | [own-writes](design/own-writes.md) | Storing a leaf's own writes once |
 | [parallel-verification](design/parallel-verification.md) | Verifying a feed on several cores |
 | [passed-tips](design/passed-tips.md) | `main@passed`, pauses and stack checks as further records of the tip log |

@@ -1,0 +1,55 @@
+# Storing a manifest once on a hub
+
+## The problem
+
+A hub stored about 4,500 bytes for each push of `weir-bench fleet soak`, against a target of 3,200. We parsed its summaries after 80,000 pushes, a tenth of them landings.
+
+| Bytes for each push | Before | After |
+|---|---|---|
+| Log: manifests of up to 4 KiB, and larger ones | 652 and 645 | 648 and 698 |
+| Log: deltas, local copies and the rest | 1,186 | 1,175 |
+| Summaries: manifests | 1,300 | 157 |
+| Summaries: blob ids, and the headers of batches and frames | 230 | 218 |
+| Index, which varies with its merges | 513 | 512 to 566 |
+
+The summary's copy of a manifest did four jobs. It let a replay compute the closure without the log. It kept a damaged manifest and its descendants visible (P3).
+It let a rebuild of the index read sequentially. And it served a damaged manifest before any peer answered.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| No copy: the gate reads the log | A rebuild seeks through the blobs, and one flipped bit hides every descendant until a repair |
+| Copy only the references | Ids are 32 of an entry's 45 or so compressed bytes |
+| Copy only the references that the frame lacks | A pure function of the frame, but half of the bytes are collapses, which inherit every entry |
+| Log each promotion, and let a replay trust it | A second kind of truth, and the last frames still need a copy |
+| A new, smaller outline without its own id, and with the git id | About 40 bytes a push less (calculated), for a new format. Not built |
+| **The outline of [scoped leaves](leaf-growth.md), for each batch whose manifests follow their files** | Keeps the first three jobs, with no new format and no migration |
+
+**What it gives up** is the fourth job. A damaged manifest is unreadable on that hub until a peer sends it again, as a damaged blob always was. A backup has no peer, so it keeps whole copies.
+
+0.5.0 can parse outlines, but its hubs were never tested with them: their writer would wait for the summary on a cold disk. So a hub writes them only after finalization.
+
+## Who looks the files up
+
+An outline claims that the files are stored, so their lookups must precede the write, where the gate made them after it. They moved to the verification, on any thread.
+The writer checks only the files that were absent then, since an earlier batch may have been staged meanwhile.
+
+A scan job may wait for the disk, because other work overtakes it. A verification delays every later batch of its connection. So this check never waits and makes at most 4,096
+lookups, and otherwise the batch keeps whole copies. In the soak, those were under 1 byte a push on each hub.
+
+## What went wrong
+
+- **The writer waited for the disk** in 10 of the simulator's first 1,000 seeds (I13). A large manifest's parents had been preloaded by its scan job, which an outline no longer needs. The verification now preloads them.
+- **An outline has no git id.** A scoped leaf that replayed one no longer found that imported commit by its git id, since 0.4.0. Such a manifest now keeps its whole copy, on leaves too.
+- **After a skipped frame no outline is trusted,** so a new one would have left its manifest without any usable copy. Such a store now writes none.
+
+## Tests
+
+Code that reads a manifest on a hub had never met a single damaged one, and the simulator's flips rarely hit one. So for one sweep we made each flip of a hub's log damage every manifest in that
+file, and chose the log 30 times as often. 4,500 seeds of `data-loss`, `ledgers` and `all`, with 5,267 such faults on all nodes, had no violation. Nor had 10,000 unchanged seeds of five profiles.
+
+The store's tests of crashes, flipped bits, lost frames, mutations and interleavings now run with and without outlines. Nine bugs were planted in the new code, one at a time. One survived, a check of the wrong file's
+cache, because its test had cached neither file; it now fails.
