@@ -40,7 +40,7 @@ pub(crate) const MIN_PACK_BLOB_COUNT: usize = 256;
 pub struct SharedPacks {
     directory: PathBuf,
     state: RwLock<SharedState>,
-    /// Held while a pack is written, so that trees which need the same blobs compress them once.
+    /// Held while a pack of new blobs is written, so that trees which need the same blobs compress them once.
     writer_lock: Mutex<()>,
     mount_clone: Mutex<Option<MountClone>>,
     has_added_pack: AtomicBool,
@@ -145,22 +145,30 @@ impl SharedPacks {
         }
     }
 
-    /// Starts a pack, after any other that is being written.
+    /// Starts a pack of new blobs, after any other that is being written.
     pub fn start_pack(&self) -> io::Result<NewSharedPack<'_>> {
         let lock = self.writer_lock.lock();
         let base_packs = BasePacks::new(&self.read_state()?.packs);
-        self.create_directory()?;
-        let path = self.get_temporary_path();
-        delete_file(&path)?;
-        let file = File::create_new(&path)?;
-        // A sandbox may have another user than the daemon.
-        file.set_permissions(Permissions::from_mode(0o644))?;
+        let (writer, temporary_file) = self.create_writer("new-pack")?;
         Ok(NewSharedPack {
             shared: self,
             base_packs,
-            writer: Mutex::new(PackWriter::new((file, path))?),
-            _lock: TemporaryFileGuard(self, lock),
+            writer: Mutex::new(writer),
+            _temporary_file: temporary_file,
+            _lock: lock,
         })
+    }
+
+    /// Only one thread at a time may use `temporary_name`.
+    fn create_writer(&self, temporary_name: &str) -> io::Result<(PackWriter, TemporaryFileGuard)> {
+        self.create_directory()?;
+        let path = self.directory.join(temporary_name);
+        delete_file(&path)?;
+        let guard = TemporaryFileGuard(path.clone());
+        let file = File::create_new(&path)?;
+        // A sandbox may have another user than the daemon.
+        file.set_permissions(Permissions::from_mode(0o644))?;
+        Ok((PackWriter::new((file, path))?, guard))
     }
 
     /// Creates the directory of the packs, unless it exists. Only its owner can use it, since any user can read a pack.
@@ -169,10 +177,6 @@ impl SharedPacks {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
             result => result,
         }
-    }
-
-    fn get_temporary_path(&self) -> PathBuf {
-        self.directory.join("new-pack")
     }
 
     /// Writes a pack of the pending blobs, and of those `contents` that are in none.
@@ -202,12 +206,12 @@ impl SharedPacks {
     }
 }
 
-/// Deletes what an unfinished pack has written, and then releases the writer's lock.
-struct TemporaryFileGuard<'a>(&'a SharedPacks, #[expect(dead_code)] MutexGuard<'a, ()>);
+/// Deletes what an unfinished pack has written.
+struct TemporaryFileGuard(PathBuf);
 
-impl Drop for TemporaryFileGuard<'_> {
+impl Drop for TemporaryFileGuard {
     fn drop(&mut self) {
-        if let Err(error) = delete_file(&self.0.get_temporary_path()) {
+        if let Err(error) = delete_file(&self.0) {
             tracing::warn!(%error, "cannot delete an unfinished git pack");
         }
     }
@@ -218,7 +222,9 @@ pub struct NewSharedPack<'a> {
     shared: &'a SharedPacks,
     base_packs: BasePacks,
     writer: Mutex<PackWriter>,
-    _lock: TemporaryFileGuard<'a>,
+    /// It is dropped before the lock, after which the next pack has the same path.
+    _temporary_file: TemporaryFileGuard,
+    _lock: MutexGuard<'a, ()>,
 }
 
 impl NewSharedPack<'_> {

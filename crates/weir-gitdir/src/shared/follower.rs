@@ -225,12 +225,8 @@ impl PackFollower {
         kept_ids: Option<&HashSet<ObjectId>>,
     ) -> io::Result<()> {
         let shared = &*self.shared;
-        let super::NewSharedPack {
-            writer,
-            _lock: lock,
-            ..
-        } = shared.start_pack()?;
-        let mut writer = writer.into_inner();
+        // This can take seconds, in which checkouts need new packs, so it does not hold the writer's lock.
+        let (mut writer, _temporary_file) = shared.create_writer("merged-pack")?;
         for pack in old_packs {
             shared.check_is_running()?;
             let result =
@@ -246,8 +242,6 @@ impl PackFollower {
         let new_pack = (!writer.is_empty())
             .then(|| writer.finish(&shared.directory))
             .transpose()?;
-        // A checkout that needs a pack of its own must not wait for this fsync.
-        drop(lock);
         new_pack
             .iter()
             .try_for_each(|pack| Pack::sync(&pack.path))?;

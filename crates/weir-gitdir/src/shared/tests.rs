@@ -227,3 +227,30 @@ fn damaged_entry_is_compressed_again_instead_of_being_merged() {
     assert_eq!(error_count, 1);
     fixture.check_stored_contents();
 }
+
+#[test]
+fn a_merge_of_packs_and_a_new_pack_are_written_at_once() {
+    let mut fixture = Fixture::new();
+    for _ in 0..4 {
+        let contents = fixture.land_changes(10);
+        let (shared, history) = (&fixture.shared, &fixture.history);
+        shared.add_contents(history, contents, || Ok(())).unwrap();
+    }
+    let contents = fixture.land_changes(10);
+    let (mut follower, tip) = (fixture.create_follower(), fixture.tip);
+    let pack = fixture.shared.start_pack().unwrap();
+    write_contents(
+        &fixture.history,
+        &contents,
+        &Mutex::new(&mut *pack.writer.lock()),
+        || Ok(()),
+    )
+    .unwrap();
+
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(follower.compact_packs(tip).is_ok()));
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(true));
+    pack.finish().unwrap();
+    assert_eq!(fixture.shared.read_state().unwrap().packs.len(), 3);
+    fixture.check_stored_contents();
+}
