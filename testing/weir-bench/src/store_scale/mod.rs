@@ -5,6 +5,7 @@ pub(crate) mod history;
 pub(crate) mod hubs;
 mod pipeline;
 mod queries;
+mod versions;
 mod writes;
 
 use std::path::{Path, PathBuf};
@@ -32,6 +33,8 @@ enum Command {
         #[arg(long)]
         manifests: u64,
     },
+    /// Fill a store with versions of files of 50 KB, or continue an interrupted fill
+    Versions(versions::Arguments),
     /// Time the restart and the queries of a store that `build` made
     Query {
         /// Evict the store's files from the page cache first
@@ -74,6 +77,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let Arguments { directory, command } = arguments;
     let report = match command {
         Command::Build { manifests } => history::build_store(&directory, manifests)?,
+        Command::Versions(arguments) => versions::fill_store(&directory, &arguments)?,
         Command::Query { cold } => queries::measure_queries(&directory, cold)?,
         Command::Hubs { hub_cores, load } => {
             hubs::measure_hubs(&directory.canonicalize()?, hub_cores, &load)?
