@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use weir_format::{Artifact, Id, Kind, Origin, Reference};
+use weir_os::threads::{get_core_count, map_on_threads};
 
 use crate::chain::reconstruct_artifact;
 use crate::checkpoint::{Checkpoint, VisibleTotals};
@@ -14,6 +15,13 @@ use crate::format_file::require_store;
 use crate::log::{EndMarker, Entry, Extent, LogCursor, LogScanner, Part, RecordSummary, Segments};
 use crate::store::{SETTLED_LOSS_METADATA_KEY, decode_ranges};
 use crate::{LogPosition, ScopeRecord, StoreError};
+
+/// The records that are checked together, unless their summaries reach [`MAX_WINDOW_SUMMARY_BYTES`] first.
+const MAX_WINDOW_RECORD_COUNT: usize = 128 << 10;
+const MAX_WINDOW_SUMMARY_BYTES: usize = 32 << 20;
+/// A window with fewer records and fewer stored bytes than these is checked on the calling thread.
+const MIN_PARALLEL_RECORD_COUNT: usize = 4096;
+const MIN_PARALLEL_BYTES: u64 = 8 << 20;
 
 /// The result of [`verify_log`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,15 +53,16 @@ impl VerifyReport {
 }
 
 /// Rehashes every artifact and recomputes the closure from the log alone. It writes nothing, and may run while the
-/// store is open. It needs about 170 bytes of memory for each artifact.
+/// store is open. It uses all cores, and about 100 bytes of memory for each artifact.
 pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     require_store(disk)?;
     // These are read first, so that a running node cannot move them past the end of the scan.
-    let end_position = Checkpoint::read(disk)
-        .map_or(0, |checkpoint| checkpoint.checkpoint_state.cursor.position)
-        .max(EndMarker::read(disk, false)?.1);
+    let state = Checkpoint::read(disk).unwrap_or_default().checkpoint_state;
+    let end_position = (state.cursor.position).max(EndMarker::read(disk, false)?.1);
     let segments = Segments::new(disk);
     let mut verifier = LogVerifier::default();
+    // A table that grows holds its entries twice meanwhile. If this fails, it grows nevertheless.
+    let _ = (verifier.extents).try_reserve((state.blob_count + state.manifest_count) as usize);
     let mut scanner = LogScanner::new(&segments, LogCursor::START);
     loop {
         let expected = scanner.cursor;
@@ -71,10 +80,9 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
         };
         verifier.log_bytes += u64::from(frame.log_bytes);
         for entry in scanned.frame.parse_entries()? {
-            entry
-                .get_records()
-                .iter()
-                .try_for_each(|record| verifier.add_record(&segments, record, frame))?;
+            for record in entry.get_records() {
+                verifier.add_record(record, frame);
+            }
             match entry {
                 Entry::Batch {
                     origin, sequence, ..
@@ -88,7 +96,14 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
                 Entry::Scope(_) | Entry::Metadata { .. } => {}
             }
         }
+        verifier.window_summary_bytes += scanned.frame.summary.len();
+        if verifier.window.len() >= MAX_WINDOW_RECORD_COUNT
+            || verifier.window_summary_bytes >= MAX_WINDOW_SUMMARY_BYTES
+        {
+            verifier.check_window(&segments)?;
+        }
     }
+    verifier.check_window(&segments)?;
     if end_position > scanner.cursor.position {
         let mut end = scanner.cursor;
         end.position = end_position;
@@ -97,8 +112,30 @@ pub fn verify_log(disk: &dyn Disk) -> Result<VerifyReport, StoreError> {
     verifier.finish(&segments, scanner.cursor.position)
 }
 
+/// A record that is in [`LogVerifier::extents`], and is not checked yet.
+struct UncheckedRecord {
+    summary: RecordSummary,
+    frame: DamagedFrame,
+    /// Whether it is its artifact's first.
+    is_new: bool,
+}
+
+struct CheckedRecord {
+    is_readable: bool,
+    needs: Needs,
+}
+
+/// What a new artifact needs in order to be closed, apart from the blobs that are stored.
+#[derive(Default)]
+struct Needs {
+    references: Vec<Reference>,
+    baseline: Option<Id>,
+}
+
 #[derive(Default)]
 struct LogVerifier {
+    window: Vec<UncheckedRecord>,
+    window_summary_bytes: usize,
     /// The record that a store uses for each artifact.
     extents: HashMap<Reference, Extent>,
     /// The artifacts whose record in `extents` failed, with its frame. A later repair of a base may make them readable.
@@ -113,41 +150,71 @@ struct LogVerifier {
 }
 
 impl LogVerifier {
-    fn add_record(
-        &mut self,
-        segments: &Segments<&dyn Disk>,
-        record: &RecordSummary,
-        frame: DamagedFrame,
-    ) -> Result<(), StoreError> {
-        let reference = record.reference;
-        let is_new = !self.extents.contains_key(&reference);
+    fn add_record(&mut self, record: &RecordSummary, frame: DamagedFrame) {
+        let is_new = !self.extents.contains_key(&record.reference);
         if is_new || !record.is_delta {
-            self.extents.insert(reference, record.extent);
-            if self.is_readable(segments, reference)? {
+            self.extents.insert(record.reference, record.extent);
+            self.window.push(UncheckedRecord {
+                summary: record.clone(),
+                frame,
+                is_new,
+            });
+        }
+    }
+
+    /// Checks the window's records concurrently, and applies the results in log order.
+    fn check_window(&mut self, segments: &Segments<&dyn Disk>) -> Result<(), StoreError> {
+        let window = std::mem::take(&mut self.window);
+        self.window_summary_bytes = 0;
+        let lengths = window.iter().map(|record| record.summary.extent.length);
+        let is_parallel = window.len() >= MIN_PARALLEL_RECORD_COUNT
+            || lengths.map(u64::from).sum::<u64>() >= MIN_PARALLEL_BYTES;
+        let thread_count = if is_parallel { get_core_count() } else { 1 };
+        let results = map_on_threads(&window, thread_count, |record| {
+            self.check_record(segments, record)
+        })?;
+        for (record, result) in window.iter().zip(results) {
+            let reference = record.summary.reference;
+            if result.is_readable {
                 self.suspects.remove(&reference);
             } else {
-                self.suspects.insert(reference, frame);
+                self.suspects.insert(reference, record.frame);
+            }
+            if record.is_new {
+                self.closure.add(reference, result.needs);
             }
         }
-        if is_new {
-            let artifact = record
-                .copy
-                .as_ref()
-                .map(|(_, copy)| copy.decode(&[]))
-                .transpose()?;
-            // The entries that an outline leaves out are checked too, unless they are damaged.
-            let artifact = if record.is_outlined() && !self.suspects.contains_key(&reference) {
-                Some(
-                    segments
-                        .read_record(reference, Part::Log, record.extent)?
-                        .decode(&[])?,
-                )
-            } else {
-                artifact
-            };
-            self.closure.add(reference, artifact);
-        }
         Ok(())
+    }
+
+    fn check_record(
+        &self,
+        segments: &Segments<&dyn Disk>,
+        record: &UncheckedRecord,
+    ) -> Result<CheckedRecord, StoreError> {
+        let artifact = self.read_artifact(segments, record.summary.reference)?;
+        let is_readable = artifact.is_some();
+        let copy = (record.summary.copy.as_ref().filter(|_| record.is_new))
+            .map(|(_, copy)| copy.decode(&[]))
+            .transpose()?;
+        // The entries that an outline leaves out are checked too, unless they are damaged.
+        let needs = copy.map(|copy| self.list_needs(&artifact.unwrap_or(copy)));
+        Ok(CheckedRecord {
+            is_readable,
+            needs: needs.unwrap_or_default(),
+        })
+    }
+
+    fn list_needs(&self, artifact: &Artifact) -> Needs {
+        let is_needed =
+            |needed: &Reference| needed.kind != Kind::Blob || !self.extents.contains_key(needed);
+        Needs {
+            references: artifact.references().filter(is_needed).collect(),
+            baseline: match artifact {
+                Artifact::Manifest(manifest) => manifest.header().baseline,
+                _ => None,
+            },
+        }
     }
 
     fn add_batch(&mut self, origin: Origin, sequence: u64) {
@@ -158,11 +225,12 @@ impl LogVerifier {
         }
     }
 
-    fn is_readable(
+    /// Returns `None` if the artifact is damaged.
+    fn read_artifact(
         &self,
         segments: &Segments<&dyn Disk>,
         reference: Reference,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<Option<Artifact>, StoreError> {
         let load_record = |reference| {
             let extent = self
                 .extents
@@ -174,8 +242,8 @@ impl LogVerifier {
             reconstruct_artifact(record, None, |base| load_record(base).map(Some))
         });
         match result {
-            Err(StoreError::Damaged(_)) => Ok(false),
-            result => result.map(|_| true),
+            Err(StoreError::Damaged(_)) => Ok(None),
+            result => result.map(|reconstruction| Some(reconstruction.artifact)),
         }
     }
 
@@ -188,7 +256,7 @@ impl LogVerifier {
         let mut violations = Vec::new();
         let mut damaged_frames = Vec::new();
         for (&reference, &frame) in &self.suspects {
-            if !self.is_readable(segments, reference)? {
+            if self.read_artifact(segments, reference)?.is_none() {
                 violations.push(format!("the stored copy of {reference} is damaged"));
                 damaged_frames.push(frame);
             }
@@ -245,6 +313,7 @@ impl LogVerifier {
 /// The closed set, by a reverse index of every missing reference.
 #[derive(Default)]
 struct Closure {
+    /// It leaves out blobs, which are closed once they are stored.
     closed: HashSet<Reference>,
     /// For each artifact that is not closed, its missing references, each with whether it may be exempted.
     missing_references: HashMap<Reference, HashMap<Reference, bool>>,
@@ -254,13 +323,13 @@ struct Closure {
 }
 
 impl Closure {
-    fn add(&mut self, reference: Reference, artifact: Option<Artifact>) {
-        let baseline = match &artifact {
-            Some(Artifact::Manifest(manifest)) => manifest.header().baseline,
-            _ => None,
-        };
+    fn add(&mut self, reference: Reference, needs: Needs) {
+        let Needs {
+            references,
+            baseline,
+        } = needs;
         let mut missing = HashMap::default();
-        for needed in artifact.iter().flat_map(Artifact::references) {
+        for needed in references {
             let is_exemptible = needed.kind == Kind::Manifest && Some(needed.id) != baseline;
             let is_exempt = is_exemptible && self.exemptions.contains(&(reference.id, needed.id));
             if !is_exempt
@@ -305,7 +374,9 @@ impl Closure {
     fn close(&mut self, reference: Reference) {
         let mut pending = vec![reference];
         while let Some(reference) = pending.pop() {
-            self.closed.insert(reference);
+            if reference.kind != Kind::Blob {
+                self.closed.insert(reference);
+            }
             if reference.kind == Kind::Manifest {
                 self.totals.add_manifest(reference.id);
             }
