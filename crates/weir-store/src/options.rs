@@ -18,11 +18,14 @@ pub struct StoreOptions {
     pub frame_buffer_bytes: usize,
     /// The decompressed blobs at which popular delta chains start.
     pub base_cache_bytes: usize,
+    /// The memory for the Bloom filters, fences and recent pages of the newest index runs. Older runs rely on the page
+    /// cache (journal/design/index-memory.md).
+    pub index_memory_bytes: usize,
     /// The most threads that one verification uses.
     pub verification_thread_count: usize,
     /// The decoded bytes that justify each of those threads.
     pub verification_thread_bytes: usize,
-    /// Whether the store may be far larger than the page cache. It then keeps its Bloom filters in memory, and
+    /// Whether the store may be far larger than the page cache. It then reads its Bloom filters at a start, and
     /// preloads and paces its reads (I13).
     pub expects_cold_reads: bool,
     /// The most threads on which one verification or scan waits for the disk.
@@ -53,6 +56,7 @@ impl StoreOptions {
             max_segment_bytes: 256 << 20,
             frame_buffer_bytes: 8 << 20,
             base_cache_bytes: 64 << 20,
+            index_memory_bytes: 192 << 20,
             verification_thread_count: get_core_count().min(MAX_VERIFICATION_THREAD_COUNT),
             verification_thread_bytes: 2 << 20,
             expects_cold_reads: true,
@@ -93,6 +97,7 @@ impl StoreOptions {
             max_segment_bytes: 16 << 10,
             frame_buffer_bytes: 2 << 10,
             base_cache_bytes: 2 << 10,
+            index_memory_bytes: 192 << 10,
             // Threads would make the order of disk operations, and so a seed's run, vary.
             verification_thread_count: 1,
             verification_thread_bytes: 2 << 20,

@@ -186,6 +186,7 @@ impl Scenario {
                 checkpoint_entry_count: choose(random, &[24, 48, 200, 10_000]),
                 promotion_step_size: choose(random, &[2, 16, 4096]),
                 frame_buffer_bytes: choose(random, &[0, 2 << 10, 1 << 20]),
+                index_memory_bytes: [0, 192 << 10, 1 << 30][(seed % 3) as usize],
                 ..StoreOptions::for_simulation()
             },
             tuning: Tuning {

@@ -12,11 +12,6 @@ pub(super) fn get_block_count(key_count: usize) -> usize {
     (key_count * BITS_PER_KEY).div_ceil(BLOCK_BYTES * 8)
 }
 
-/// Returns the block of `key`. It never decreases as keys increase, so a filter is built sequentially.
-pub(super) fn get_block_index(key: &[u8], block_count: usize) -> usize {
-    ((u128::from(get_key_prefix(key)) * block_count as u128) >> 64) as usize
-}
-
 pub(super) fn insert_key(block: &mut [u8], key: &[u8]) {
     for bit in iterate_bits(key) {
         block[bit / 8] |= 1 << (bit % 8);

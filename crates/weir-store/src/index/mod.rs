@@ -9,6 +9,7 @@ mod merge;
 mod page;
 mod run;
 mod run_writer;
+mod spill;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +22,7 @@ pub(crate) use self::memtable::Memtable;
 use self::merge::{Entry, MergedEntries, Source};
 pub(crate) use self::run::Run;
 pub(crate) use self::run_writer::write_run;
-use crate::StoreError;
+use crate::{StoreError, StoreOptions};
 
 pub(crate) type Key = SmallVec<[u8; 40]>;
 pub(crate) type Value = SmallVec<[u8; 16]>;
@@ -72,6 +73,11 @@ impl Table {
         matches!(self, Self::Artifacts | Self::Complete)
     }
 
+    /// Whether nearly all keys start with a hash, so that a key predicts its position.
+    fn has_uniform_keys(self) -> bool {
+        self.has_hash_keys() || self == Self::Scope
+    }
+
     /// Whether an empty value is a deletion. Insertions and deletions of a key must alternate, and its value must
     /// not change. Then any two consecutive writes cancel, so deletions do not accumulate.
     fn has_deletions(self) -> bool {
@@ -107,6 +113,17 @@ pub(crate) enum RunError {
     Output(StoreError),
 }
 
+/// Returns how many of `runs`, which are newest first, can be pinned within [`StoreOptions::index_memory_bytes`]. Every
+/// lookup of a new key probes each run once, so the memory saves most reads on the newest runs, which are the smallest.
+fn count_pinnable_runs<'a>(runs: impl Iterator<Item = &'a Run>, options: &StoreOptions) -> usize {
+    let mut total_bytes = 0;
+    runs.take_while(|run| {
+        total_bytes += run.get_pinned_bytes(options);
+        total_bytes <= options.index_memory_bytes
+    })
+    .count()
+}
+
 /// The immutable part of the index. Both lists are oldest first, and all runs are older than all memtables.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Layers {
@@ -115,6 +132,56 @@ pub(crate) struct Layers {
 }
 
 impl Layers {
+    /// Returns the layers of `runs`, and pins those that fit.
+    pub(crate) fn from_runs(
+        mut runs: Vec<Run>,
+        options: &StoreOptions,
+    ) -> Result<Self, IndexDamage> {
+        let pinned_count = count_pinnable_runs(runs.iter().rev(), options);
+        for run in runs.iter_mut().rev().take(pinned_count) {
+            run.pin(options)?;
+        }
+        Ok(Self {
+            runs: runs.into_iter().map(Arc::new).collect(),
+            frozen: Vec::new(),
+        })
+    }
+
+    /// Pins `run`, which will replace `inputs` or else be the newest, if it fits. The filters that it will displace are
+    /// loaded into the page cache, since lookups that have been preloaded need them there (I13).
+    pub(crate) fn prepare_insertion(
+        &self,
+        run: &mut Run,
+        inputs: &[Arc<Run>],
+        options: &StoreOptions,
+    ) -> Result<(), IndexDamage> {
+        let start = (self.runs.iter())
+            .position(|other| inputs.iter().any(|input| input.number() == other.number()))
+            .unwrap_or(self.runs.len());
+        let mut runs = Vec::from_iter(self.runs.iter().map(|other| &**other));
+        runs.splice(start..start + inputs.len(), [&*run]);
+        let unpinned_count = runs.len() - count_pinnable_runs(runs.iter().rev().copied(), options);
+        for displaced_run in &runs[..unpinned_count] {
+            if displaced_run.is_pinned() && options.expects_cold_reads {
+                displaced_run.load_filters();
+            }
+        }
+        if start >= unpinned_count {
+            run.pin(options)?;
+        }
+        Ok(())
+    }
+
+    /// Unpins the runs that newer ones have left no memory for. Dropping the result frees their pages.
+    pub(crate) fn unpin_oldest_runs(&mut self, options: &StoreOptions) -> Vec<Arc<Run>> {
+        let pinned_count = count_pinnable_runs(self.runs.iter().rev().map(|run| &**run), options);
+        let older_runs = self.runs.iter_mut().rev().skip(pinned_count);
+        older_runs
+            .filter(|run| run.is_pinned())
+            .map(|run| std::mem::replace(run, Arc::new(run.to_unpinned())))
+            .collect()
+    }
+
     /// Returns the newest value of `key`, which may be a deletion.
     pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Value>, IndexDamage> {
         if let Some(value) = self

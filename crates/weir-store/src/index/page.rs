@@ -4,6 +4,7 @@
 //! the keys and values.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::merge::KeyValue;
@@ -23,6 +24,12 @@ pub(super) fn get_key_prefix(key: &[u8]) -> u64 {
     })
 }
 
+/// Returns which of `part_count` equal parts of the key space has `key`. It never decreases as keys increase, so a
+/// filter is built sequentially.
+pub(super) fn scale_key(key: &[u8], part_count: usize) -> usize {
+    ((u128::from(get_key_prefix(key)) * part_count as u128) >> 64) as usize
+}
+
 /// Covers the page's address too, so that a misdirected write is detected.
 pub(super) fn compute_checksum(run_number: u64, page_index: usize, payload: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
@@ -32,12 +39,11 @@ pub(super) fn compute_checksum(run_number: u64, page_index: usize, payload: &[u8
     hasher.finalize().to_le_bytes()
 }
 
-/// Returns the first index below `count` for which `is_before` is false. It must be true for a prefix of the indexes.
+/// Returns the first index of `range` for which `is_before` is false. It must be true for a prefix of the indexes.
 pub(super) fn find_partition_point<E>(
-    count: usize,
+    mut range: Range<usize>,
     mut is_before: impl FnMut(usize) -> Result<bool, E>,
 ) -> Result<usize, E> {
-    let mut range = 0..count;
     while !range.is_empty() {
         let index = range.start.midpoint(range.end);
         if is_before(index)? {
@@ -47,6 +53,27 @@ pub(super) fn find_partition_point<E>(
         }
     }
     Ok(range.start)
+}
+
+/// Like [`find_partition_point`], but its probes start at `estimate` and move away in steps that double. So a good
+/// estimate keeps them within a few pages.
+pub(super) fn find_partition_point_near<E>(
+    mut range: Range<usize>,
+    estimate: usize,
+    mut is_before: impl FnMut(usize) -> Result<bool, E>,
+) -> Result<usize, E> {
+    let (mut index, mut step) = (estimate, 1);
+    while range.contains(&index) {
+        if is_before(index)? {
+            range.start = index + 1;
+            index += step;
+        } else {
+            range.end = index;
+            index = index.wrapping_sub(step);
+        }
+        step *= 2;
+    }
+    find_partition_point(range, is_before)
 }
 
 /// A data page whose checksum was verified.
@@ -74,7 +101,7 @@ impl<'a> DataPage<'a> {
 
     /// Returns the index of the first entry that is not below `key`.
     pub(super) fn find_lower_bound(self, key: &[u8]) -> usize {
-        let Ok(index) = find_partition_point::<Infallible>(self.get_entry_count(), |index| {
+        let Ok(index) = find_partition_point::<Infallible>(0..self.get_entry_count(), |index| {
             Ok(self.get_entry(index).0 < key)
         });
         index

@@ -3,6 +3,8 @@
 //! For each table, a run has data pages, then fence pages (the first eight key bytes of each data page), then Bloom
 //! filter pages. The last page lists these sections. Opening a run reads only that page.
 //!
+//! A **pinned** run keeps its fences and filters in memory. Any other reads them as it does data pages.
+//!
 //! Each page is copied with a system call and verified. Through a memory map, a page that the kernel evicted and could
 //! not read again would raise `SIGBUS`, and one that it read wrongly would pass unchecked.
 
@@ -18,18 +20,24 @@ use weir_format::codec::{Reader, write_varint};
 use super::merge::Entry;
 use super::page::{
     DataPage, FENCES_PER_PAGE, PAGE_BYTES, PAYLOAD_BYTES, Page, compute_checksum,
-    find_partition_point, get_key_prefix,
+    find_partition_point, find_partition_point_near, get_key_prefix, scale_key,
 };
 use super::{IndexDamage, Key, Table, Value, bloom};
+use crate::StoreOptions;
 use crate::disk::read_policy::prepare_read;
-use crate::disk::{Access, Disk, DiskFile};
+use crate::disk::{Access, Disk, DiskFile, Priority};
 
-/// A run keeps one in this many of its pages, within these bounds. They serve repeated lookups, as in a walk of the history.
+/// A leaf's pinned run keeps one in this many of its pages, within these bounds. They serve repeated lookups, as in a walk of the history.
 const CACHE_DIVISOR: usize = 8;
 const CACHED_PAGE_COUNTS: (usize, usize) = (64, 2048);
+const UNPINNED_CACHED_PAGE_COUNT: usize = 256;
 
-/// A data page with its index.
+/// A page with its index.
 type CacheSlot = Mutex<Option<(usize, Page)>>;
+
+fn create_cache(slot_count: usize) -> Box<[CacheSlot]> {
+    (0..slot_count).map(|_| Mutex::default()).collect()
+}
 
 /// The pages of one table in a run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,8 +82,10 @@ impl Section {
         self.first_page + self.data_page_count
     }
 
-    fn get_end_page(&self) -> usize {
-        self.get_first_bloom_page() + self.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE)
+    /// Returns the pages of the fences and the filter.
+    fn get_filter_pages(&self) -> Range<usize> {
+        let bloom_page_count = self.bloom_block_count.div_ceil(bloom::BLOCKS_PER_PAGE);
+        self.get_first_fence_page()..self.get_first_bloom_page() + bloom_page_count
     }
 
     fn get_first_bloom_page(&self) -> usize {
@@ -89,9 +99,10 @@ pub(crate) struct Run {
     file: Arc<dyn DiskFile>,
     size_bytes: u64,
     sections: [Section; Table::ALL.len()],
-    /// Each table's fence and filter pages, kept from their first use, with the index of the first.
+    /// Each table's fence and filter pages, kept from their first use, with the index of the first. It is empty
+    /// unless the run is pinned.
     filter_pages: Vec<(usize, Box<[OnceLock<Page>]>)>,
-    /// Recent data pages, each in the slot that its index selects.
+    /// Other recent pages, each in the slot that its index selects.
     cached_pages: Box<[CacheSlot]>,
 }
 
@@ -104,21 +115,19 @@ impl Run {
         name.strip_suffix(".run")?.parse().ok()
     }
 
-    /// Opens the run `number`. A damaged last page is an `InvalidData` error.
+    /// Opens the run `number`, unpinned. A damaged last page is an `InvalidData` error.
     pub(crate) fn open(disk: &dyn Disk, number: u64, access: Access) -> io::Result<Self> {
         let file = disk.open(&Self::format_name(number))?;
         file.set_access(access)?;
         let size_bytes = file.get_size()?;
         let page_count = (size_bytes as usize / PAGE_BYTES).max(1);
-        let slot_count =
-            (page_count / CACHE_DIVISOR).clamp(CACHED_PAGE_COUNTS.0, CACHED_PAGE_COUNTS.1);
         let mut run = Self {
             number,
             file,
             size_bytes,
             sections: Default::default(),
             filter_pages: Vec::new(),
-            cached_pages: (0..slot_count).map(|_| Mutex::default()).collect(),
+            cached_pages: create_cache(page_count.min(UNPINNED_CACHED_PAGE_COUNT)),
         };
         let footer = run
             .get_page(page_count - 1)
@@ -138,28 +147,81 @@ impl Run {
             *section = Section::read_from(&mut reader).map_err(io::Error::other)?;
         }
         run.sections = sections;
-        // Every lookup reads fences and filters, which are 3% of a run. Data pages are read on demand.
-        for section in &sections {
-            let (first_page, end_page) = (section.get_first_fence_page(), section.get_end_page());
-            let pages = (first_page..end_page).map(|_| OnceLock::new()).collect();
-            run.filter_pages.push((first_page, pages));
-            run.file
-                .prefetch((first_page * PAGE_BYTES) as u64..(end_page * PAGE_BYTES) as u64);
-        }
         Ok(run)
     }
 
-    /// Reads all fences and filters now, so that no lookup waits for one. The cache may then hold a small run whole,
-    /// since landings look up the newest entries many times (journal/design/landing-admission.md).
-    pub(crate) fn pin_filters(&mut self) -> Result<(), IndexDamage> {
-        let slot_count = (self.size_bytes as usize / PAGE_BYTES).min(CACHED_PAGE_COUNTS.1);
-        self.cached_pages = (0..slot_count).map(|_| Mutex::default()).collect();
-        for section in &self.sections {
-            for page_index in section.get_first_fence_page()..section.get_end_page() {
-                self.get_filter_page(page_index)?;
+    /// Lets the run keep its fences and filters. A hub reads them all now, so that no lookup waits for one.
+    pub(super) fn pin(&mut self, options: &StoreOptions) -> Result<(), IndexDamage> {
+        self.cached_pages = create_cache(self.count_pinned_cache_slots(options));
+        let ranges = self.sections.map(|section| section.get_filter_pages());
+        for Range { start, end } in ranges.clone() {
+            let pages = (start..end).map(|_| OnceLock::new()).collect();
+            self.filter_pages.push((start, pages));
+            self.file
+                .prefetch((start * PAGE_BYTES) as u64..(end * PAGE_BYTES) as u64);
+        }
+        if options.expects_cold_reads {
+            for page_index in ranges.into_iter().flatten() {
+                self.read_filter_page(page_index, |_| ())?;
             }
         }
         Ok(())
+    }
+
+    /// Reads the fences and filters into the page cache.
+    pub(super) fn load_filters(&self) {
+        for Range { start, end } in self.sections.map(|section| section.get_filter_pages()) {
+            let range = (start * PAGE_BYTES) as u64..(end * PAGE_BYTES) as u64;
+            self.file.load(range, Priority::Interactive);
+        }
+    }
+
+    /// Returns the same run, unpinned.
+    pub(super) fn to_unpinned(&self) -> Self {
+        Self {
+            file: self.file.clone(),
+            filter_pages: Vec::new(),
+            cached_pages: create_cache(self.cached_pages.len().min(UNPINNED_CACHED_PAGE_COUNT)),
+            ..*self
+        }
+    }
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        !self.filter_pages.is_empty()
+    }
+
+    /// Counts the pages that the run holds now, if it is pinned.
+    #[cfg(test)]
+    pub(super) fn count_pinned_pages(&self) -> usize {
+        let slots = self.filter_pages.iter().flat_map(|(_, slots)| slots);
+        let cached = self
+            .cached_pages
+            .iter()
+            .filter(|slot| slot.lock().is_some());
+        slots.filter_map(OnceLock::get).count() + usize::from(self.is_pinned()) * cached.count()
+    }
+
+    /// Returns the most memory that the run's pages take while it is pinned.
+    pub(super) fn get_pinned_bytes(&self, options: &StoreOptions) -> usize {
+        let page_counts = self
+            .sections
+            .map(|section| section.get_filter_pages().len());
+        (page_counts.iter().sum::<usize>() + self.count_pinned_cache_slots(options)) * PAGE_BYTES
+    }
+
+    /// A hub may cache a small run whole, since landings look up the newest entries many times
+    /// (journal/design/landing-admission.md).
+    fn count_pinned_cache_slots(&self, options: &StoreOptions) -> usize {
+        let (page_count, (min_count, max_count)) =
+            (self.size_bytes as usize / PAGE_BYTES, CACHED_PAGE_COUNTS);
+        let divisor = if options.expects_cold_reads {
+            1
+        } else {
+            CACHE_DIVISOR
+        };
+        (page_count / divisor)
+            .clamp(min_count, max_count)
+            .min(page_count)
     }
 
     pub(crate) fn number(&self) -> u64 {
@@ -193,13 +255,12 @@ impl Run {
 
     pub(super) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Value>, IndexDamage> {
         let section = &self.sections[table as usize];
-        if self
-            .find_bloom_block(section, key)?
-            .is_some_and(|block| !bloom::may_contain_key(block, key))
+        if self.read_bloom_block(section, key, |block| bloom::may_contain_key(block, key))?
+            == Some(false)
         {
             return Ok(None);
         }
-        let Some(page_offset) = self.count_pages_through(section, key)?.checked_sub(1) else {
+        let Some(page_offset) = self.count_pages_through(table, key)?.checked_sub(1) else {
             return Ok(None);
         };
         let page = self.get_page(section.first_page + page_offset)?;
@@ -213,31 +274,33 @@ impl Run {
 
     /// Loads the filter blocks of `keys` into the CPU's cache. No branch depends on a load, so their misses overlap.
     pub(super) fn prefetch_filter(&self, table: Table, keys: &[Key]) -> Result<(), IndexDamage> {
-        for key in keys {
-            std::hint::black_box(
-                self.find_bloom_block(&self.sections[table as usize], key)?
-                    .map(|block| block[0]),
-            );
+        let section = &self.sections[table as usize];
+        for key in keys.iter().filter(|_| self.is_pinned()) {
+            std::hint::black_box(self.read_bloom_block(section, key, |block| block[0])?);
         }
         Ok(())
     }
 
+    /// Passes the filter block of `key` to `read`, if the section has a filter.
     #[inline]
-    fn find_bloom_block(
+    fn read_bloom_block<T>(
         &self,
         section: &Section,
         key: &[u8],
-    ) -> Result<Option<&[u8]>, IndexDamage> {
+        read: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, IndexDamage> {
         if !section.has_hash_keys() {
             return Ok(None);
         }
-        let block_index = bloom::get_block_index(key, section.bloom_block_count);
-        let page = self.get_filter_page(
+        let block_index = scale_key(key, section.bloom_block_count);
+        self.read_filter_page(
             section.get_first_bloom_page() + block_index / bloom::BLOCKS_PER_PAGE,
-        )?;
-        Ok(Some(
-            &page[block_index % bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES..],
-        ))
+            |page| {
+                Some(read(
+                    &page[block_index % bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES..],
+                ))
+            },
+        )
     }
 
     /// Iterates over the entries of `table` that are not below `start`.
@@ -247,7 +310,7 @@ impl Run {
         start: &[u8],
     ) -> Result<RunEntries<'_>, IndexDamage> {
         let section = &self.sections[table as usize];
-        let next_page = section.first_page + self.count_pages_through(section, start)?;
+        let next_page = section.first_page + self.count_pages_through(table, start)?;
         let page = if next_page > section.first_page {
             Some(self.get_page(next_page - 1)?)
         } else {
@@ -265,9 +328,9 @@ impl Run {
     }
 
     /// Returns the number of data pages whose first key is at most `key`.
-    fn count_pages_through(&self, section: &Section, key: &[u8]) -> Result<usize, IndexDamage> {
-        let prefix = get_key_prefix(key);
-        find_partition_point(section.data_page_count, |page_offset| {
+    fn count_pages_through(&self, table: Table, key: &[u8]) -> Result<usize, IndexDamage> {
+        let (section, prefix) = (&self.sections[table as usize], get_key_prefix(key));
+        let is_before = |page_offset| {
             let fence = self.get_fence(section, page_offset)?;
             if fence != prefix {
                 return Ok(fence < prefix);
@@ -276,24 +339,38 @@ impl Run {
                 .get_entry(0)
                 .0
                 <= key)
-        })
+        };
+        let page_count = section.data_page_count;
+        if table.has_uniform_keys() {
+            find_partition_point_near(0..page_count, scale_key(key, page_count), is_before)
+        } else {
+            find_partition_point(0..page_count, is_before)
+        }
     }
 
     /// Returns the prefix of the first key of a data page.
     #[inline]
     fn get_fence(&self, section: &Section, page_offset: usize) -> Result<u64, IndexDamage> {
-        let fences =
-            self.get_filter_page(section.get_first_fence_page() + page_offset / FENCES_PER_PAGE)?;
-        Ok(get_key_prefix(&fences[page_offset % FENCES_PER_PAGE * 8..]))
+        self.read_filter_page(
+            section.get_first_fence_page() + page_offset / FENCES_PER_PAGE,
+            |fences| get_key_prefix(&fences[page_offset % FENCES_PER_PAGE * 8..]),
+        )
     }
 
+    /// Passes a fence or filter page to `read`.
     #[inline]
-    fn get_filter_page(&self, page_index: usize) -> Result<&[u8], IndexDamage> {
+    fn read_filter_page<T>(
+        &self,
+        page_index: usize,
+        read: impl FnOnce(&[u8]) -> T,
+    ) -> Result<T, IndexDamage> {
         let slot = self
             .filter_pages
             .iter()
-            .find_map(|(first_page, pages)| pages.get(page_index.checked_sub(*first_page)?))
-            .expect("the page is a fence or a filter");
+            .find_map(|(first_page, pages)| pages.get(page_index.checked_sub(*first_page)?));
+        let Some(slot) = slot else {
+            return Ok(read(&self.get_page(page_index)?[..PAYLOAD_BYTES]));
+        };
         let page = match slot.get() {
             Some(page) => page,
             None => {
@@ -302,10 +379,10 @@ impl Run {
                 slot.get_or_init(|| page)
             }
         };
-        Ok(&page[..PAYLOAD_BYTES])
+        Ok(read(&page[..PAYLOAD_BYTES]))
     }
 
-    /// Returns a data page. No lock is held while it is read.
+    /// Returns a page that is not pinned. No lock is held while it is read.
     fn get_page(&self, page_index: usize) -> Result<Page, IndexDamage> {
         // Also for a cached page: a preload must leave it with the kernel, since the slot may be reused before the lookup.
         self.prepare_page(page_index)?;

@@ -7,12 +7,12 @@ use weir_format::codec::write_varint;
 
 use super::merge::MergedEntries;
 use super::page::{
-    DataPageBuilder, FENCES_PER_PAGE, PAYLOAD_BYTES, compute_checksum, get_key_prefix,
+    DataPageBuilder, FENCES_PER_PAGE, PAYLOAD_BYTES, compute_checksum, get_key_prefix, scale_key,
 };
 use super::run::Section;
+use super::spill::{Spill, write_synced};
 use super::{END_KEY, IndexDamage, Layers, Run, RunError, Table, bloom};
 use crate::StoreError;
-use crate::disk::read_policy::ReadPolicy;
 use crate::disk::{Access, Disk, DiskFile};
 
 /// A run is synced in pieces of this size, so that the log's fsync never queues behind a long writeback.
@@ -30,9 +30,25 @@ impl From<io::Error> for RunError {
     }
 }
 
-/// Merges `layers` into the synced run `number`. The caller syncs the directory.
-pub(crate) fn write_run(disk: &dyn Disk, number: u64, layers: &Layers) -> Result<Run, RunError> {
+/// Merges `layers` into the synced run `number`. The caller syncs the directory. The fences and the filter of a table
+/// follow its data, and wait in temporary files if the input runs exceed `max_unspilled_input_bytes`.
+pub(crate) fn write_run(
+    disk: &dyn Disk,
+    number: u64,
+    layers: &Layers,
+    max_unspilled_input_bytes: usize,
+) -> Result<Run, RunError> {
     let name = Run::format_name(number);
+    let input_bytes: u64 = layers.runs.iter().map(|run| run.get_size()).sum();
+    let create_spill = || {
+        if input_bytes > max_unspilled_input_bytes as u64 {
+            // After a crash, the next open removes a file of this name.
+            Spill::create_file(disk, &name)
+        } else {
+            Ok(Spill::default())
+        }
+    };
+    let spills = [create_spill()?, create_spill()?];
     let writer = RunWriter {
         file: disk.create(&name)?,
         number,
@@ -41,7 +57,7 @@ pub(crate) fn write_run(disk: &dyn Disk, number: u64, layers: &Layers) -> Result
         page_count: 0,
     };
     let result = writer
-        .write_tables(layers)
+        .write_tables(layers, spills)
         .and_then(|()| Ok(Run::open(disk, number, Access::Random)?));
     if result.is_err() {
         // If the removal fails too, the next open removes the file.
@@ -59,10 +75,11 @@ struct RunWriter {
 }
 
 impl RunWriter {
-    fn write_tables(mut self, layers: &Layers) -> Result<(), RunError> {
+    fn write_tables(mut self, layers: &Layers, mut spills: [Spill; 2]) -> Result<(), RunError> {
         let mut sections = Vec::new();
         for table in Table::ALL {
-            self.write_table(layers, table)?.write_to(&mut sections);
+            self.write_table(layers, table, &mut spills)?
+                .write_to(&mut sections);
         }
         let mut footer = Vec::new();
         write_varint(&mut footer, self.page_count as u64 + 1);
@@ -71,7 +88,12 @@ impl RunWriter {
         Ok(self.sync_buffer()?)
     }
 
-    fn write_table(&mut self, layers: &Layers, table: Table) -> Result<Section, RunError> {
+    fn write_table(
+        &mut self,
+        layers: &Layers,
+        table: Table,
+        [fences, filter]: &mut [Spill; 2],
+    ) -> Result<Section, RunError> {
         let bloom_block_count = if table.has_hash_keys() {
             bloom::get_block_count(layers.count_entries(table))
         } else {
@@ -82,8 +104,13 @@ impl RunWriter {
             bloom_block_count,
             ..Section::default()
         };
-        let mut filter = vec![0; bloom_block_count * bloom::BLOCK_BYTES];
-        let mut fences = Vec::new();
+        let mut block = [0; bloom::BLOCK_BYTES];
+        let mut finish_blocks = |block: &mut [u8; bloom::BLOCK_BYTES], end_index: usize| {
+            while filter.get_length() < end_index * bloom::BLOCK_BYTES {
+                filter.append(&std::mem::replace(block, [0; bloom::BLOCK_BYTES]))?;
+            }
+            io::Result::Ok(())
+        };
         let mut page = DataPageBuilder::default();
         for entry in MergedEntries::new(table, layers.open_sources(table, &[]..END_KEY)?)? {
             let entry = entry?;
@@ -92,24 +119,24 @@ impl RunWriter {
                 self.write_page(&page.take_payload())?;
             }
             if page.is_empty() {
-                fences.extend_from_slice(&get_key_prefix(key).to_be_bytes());
+                fences.append(&get_key_prefix(key).to_be_bytes())?;
             }
             page.push(entry);
             section.entry_count += 1;
             if bloom_block_count > 0 {
-                let block_index = bloom::get_block_index(key, bloom_block_count);
-                bloom::insert_key(&mut filter[block_index * bloom::BLOCK_BYTES..], key);
+                finish_blocks(&mut block, scale_key(key, bloom_block_count))?;
+                bloom::insert_key(&mut block, key);
             }
         }
         if !page.is_empty() {
             self.write_page(&page.take_payload())?;
         }
         section.data_page_count = self.page_count - section.first_page;
-        let filter_pages = filter.chunks(bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES);
-        fences
-            .chunks(FENCES_PER_PAGE * 8)
-            .chain(filter_pages)
-            .try_for_each(|payload| self.write_page(payload))?;
+        finish_blocks(&mut block, bloom_block_count)?;
+        fences.drain(FENCES_PER_PAGE * 8, |payload| self.write_page(payload))?;
+        filter.drain(bloom::BLOCKS_PER_PAGE * bloom::BLOCK_BYTES, |payload| {
+            self.write_page(payload)
+        })?;
         Ok(section)
     }
 
@@ -127,12 +154,7 @@ impl RunWriter {
     }
 
     fn sync_buffer(&mut self) -> io::Result<()> {
-        if matches!(ReadPolicy::get_current(), ReadPolicy::Pace { .. }) {
-            self.file.write_in_background(&self.buffer, self.offset)?;
-        } else {
-            self.file.write_all_at(&self.buffer, self.offset)?;
-            self.file.sync_data()?;
-        }
+        write_synced(&*self.file, &self.buffer, self.offset)?;
         self.offset += self.buffer.len() as u64;
         self.buffer.clear();
         Ok(())

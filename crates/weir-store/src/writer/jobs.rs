@@ -39,6 +39,7 @@ pub(super) enum Task {
     Remove {
         runs: Vec<Arc<Run>>,
         memtables: Vec<Arc<Memtable>>,
+        unpinned_runs: Vec<Arc<Run>>,
         segments: Vec<u32>,
     },
 }
@@ -97,9 +98,10 @@ impl BackgroundJob {
             Task::Remove {
                 runs,
                 memtables,
+                unpinned_runs,
                 segments,
             } => {
-                drop(memtables);
+                drop((memtables, unpinned_runs));
                 let result = remove_files(store, runs, &segments);
                 Outcome::Remove(
                     result.map_err(|error| StoreError::from_io("remove a file", &error)),
@@ -212,11 +214,11 @@ fn merge_runs(
 }
 
 fn write_layers(store: &Store, run_number: u64, layers: &Layers) -> Result<Arc<Run>, StoreError> {
+    let (disk, options) = (&*store.shared.segments.disk, &store.shared.options);
     let write = || {
-        let mut run = write_run(&*store.shared.segments.disk, run_number, layers)?;
-        if store.expects_cold_reads() {
-            run.pin_filters()?;
-        }
+        let mut run = write_run(disk, run_number, layers, options.index_memory_bytes)?;
+        let current_layers = store.shared.state.read().layers.clone();
+        current_layers.prepare_insertion(&mut run, &layers.runs, options)?;
         Ok(Arc::new(run))
     };
     write().map_err(|error| match error {

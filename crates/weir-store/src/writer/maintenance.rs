@@ -21,6 +21,8 @@ const MAX_REPLACED_BYTES: u64 = 64 << 20;
 const SUMMARY_BYTES_PER_ENTRY: u64 = 256;
 /// A scan starts a checkpoint if its lookups are this fraction of a checkpoint's entries, so no restart repeats them.
 const LARGE_SCAN_DIVISOR: usize = 16;
+/// Each unpinned run costs the replay of every entry a read. With pinned runs, about one entry in this many needs one.
+const UNPINNED_REPLAY_COST: usize = 8;
 /// A retired head is an insertion and a deletion, which scans pass over until their runs merge. Past this many
 /// entries, about a millisecond of scanning, all runs are merged.
 const MAX_RETIRED_HEAD_ENTRY_COUNT: usize = 1 << 18;
@@ -48,6 +50,8 @@ pub(super) struct Maintenance {
     removable_runs: Vec<Arc<Run>>,
     /// Memtables that are in runs now. The next removal job frees them.
     removable_memtables: Vec<Arc<Memtable>>,
+    /// The pinned forms of runs that are unpinned now. It frees them too.
+    unpinned_runs: Vec<Arc<Run>>,
     removable_segments: Vec<u32>,
     scan_results: VecDeque<ScanResult>,
     is_prewriting: bool,
@@ -79,6 +83,7 @@ impl Maintenance {
             replaced_runs: Vec::new(),
             removable_runs: Vec::new(),
             removable_memtables: Vec::new(),
+            unpinned_runs: Vec::new(),
             removable_segments: Vec::new(),
             scan_results: VecDeque::new(),
             is_prewriting: false,
@@ -107,8 +112,10 @@ impl Maintenance {
         let (options, state) = (&store.shared.options, store.shared.state.read());
         let deferred_count =
             state.checkpoint_state.manifest_count - state.checkpoint_state.visible.count;
+        let unpinned_count = (state.layers.runs.iter().filter(|run| !run.is_pinned())).count();
+        let divisor = LARGE_SCAN_DIVISOR * (1 + UNPINNED_REPLAY_COST * unpinned_count);
         let max_entry_count =
-            (options.checkpoint_entry_count / LARGE_SCAN_DIVISOR).max(deferred_count as usize / 2);
+            (options.checkpoint_entry_count / divisor).max(deferred_count as usize / 2);
         self.is_checkpoint_requested |=
             options.read_thread_count > 1 && state.memtable.get_write_count() > max_entry_count;
     }
@@ -243,11 +250,13 @@ impl Maintenance {
     fn poll_removal(&mut self) -> Option<Task> {
         let is_due = self.removable_runs.len()
             + self.removable_memtables.len()
+            + self.unpinned_runs.len()
             + self.removable_segments.len()
             > 0;
         is_due.then(|| Task::Remove {
             runs: std::mem::take(&mut self.removable_runs),
             memtables: std::mem::take(&mut self.removable_memtables),
+            unpinned_runs: std::mem::take(&mut self.unpinned_runs),
             segments: std::mem::take(&mut self.removable_segments),
         })
     }
@@ -316,6 +325,8 @@ impl Maintenance {
             self.removable_memtables
                 .extend(layers.frozen.drain(..frozen_count));
             layers.runs.push(run);
+            self.unpinned_runs
+                .extend(layers.unpin_oldest_runs(&store.shared.options));
         }
         let unreferenced_runs = self.running_checkpoint.take().unwrap_or_default();
         match result {
@@ -365,13 +376,16 @@ impl Maintenance {
 
     fn replace_runs(&mut self, store: &Store, run_numbers: &[u64], merged_run: Arc<Run>) {
         let mut state = store.shared.state.write();
-        let runs = &mut Arc::make_mut(&mut state.layers).runs;
+        let layers = Arc::make_mut(&mut state.layers);
+        let runs = &mut layers.runs;
         let start = runs
             .iter()
             .position(|run| run.number() == run_numbers[0])
             .expect("only a merge removes a run");
         self.replaced_runs
             .extend(runs.splice(start..start + run_numbers.len(), [merged_run]));
+        self.unpinned_runs
+            .extend(layers.unpin_oldest_runs(&store.shared.options));
     }
 
     fn poll_prewrite(&mut self, tail: &mut Tail) -> Option<Task> {

@@ -248,17 +248,9 @@ fn load_checkpoint(
     if !Part::ALL.into_iter().any(reaches_cursor) {
         return None;
     }
-    let runs = checkpoint.run_numbers.iter().map(|&number| {
-        let mut run = Run::open(&*segments.disk, number, Access::Random).ok()?;
-        if options.expects_cold_reads {
-            run.pin_filters().ok()?;
-        }
-        Some(Arc::new(run))
-    });
-    let layers = Arc::new(Layers {
-        runs: runs.collect::<Option<_>>()?,
-        frozen: Vec::new(),
-    });
+    let runs = (checkpoint.run_numbers.iter())
+        .map(|&number| Run::open(&*segments.disk, number, Access::Random).ok());
+    let layers = Arc::new(Layers::from_runs(runs.collect::<Option<_>>()?, options).ok()?);
     let gate = Gate::restore(&checkpoint.gate_snapshot).ok()?;
     let state = State {
         layers,
