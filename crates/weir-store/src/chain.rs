@@ -18,8 +18,6 @@ pub(crate) struct Reconstruction {
     pub artifact: Artifact,
     /// The number of deltas in its chain.
     pub depth: usize,
-    /// The record that was checked: if the chain's deltas were composed, one delta on the chain's whole record.
-    pub composed_record: Option<Record>,
     /// The artifact's record, and then each base down to the whole record.
     pub links: Links,
 }
@@ -48,8 +46,7 @@ pub(crate) fn reconstruct_artifact(
     let depth = links.len();
     links.push(link);
     let (target, bases) = links.split_first().expect("the chain has its whole record");
-    let composed_record = compose_chain(&links);
-    let result = match &composed_record {
+    let result = match compose_chain(&links) {
         Some(record) => {
             decode_bases(&links[depth..], cache).and_then(|content| record.decode(&content))
         }
@@ -62,7 +59,6 @@ pub(crate) fn reconstruct_artifact(
         Ok(artifact) => Ok(Reconstruction {
             artifact,
             depth,
-            composed_record,
             links,
         }),
         Err(_) => Err(StoreError::Damaged(find_damaged_link(target, bases))),

@@ -12,26 +12,27 @@ use crate::{Presence, Store, StoreError};
 
 /// The most bytes of local copies for one batch. Past it, a chain stays too long until its next delta arrives.
 const MAX_LOCAL_COPY_BYTES: usize = 128 << 20;
-/// A composed delta serves as the local copy while it is this many times smaller than the content: about half the size
-/// of a whole record. Versions then keep sharing one cached root (journal/design/leaf-feed-cost.md).
+/// A chain's deltas are this many times smaller than the content: about half the size of a whole record. Until then,
+/// versions keep sharing one cached root (journal/design/leaf-feed-cost.md).
 const MIN_COMPOSED_DELTA_RATIO: usize = 8;
-/// The deltas of a fetched blob's chain may have this many bytes, however small its content is.
-const MIN_FETCHED_CHAIN_BYTES: usize = 2048;
+/// A chain's deltas may have this many bytes, however small its content is.
+const MIN_CHAIN_BYTES: usize = 2048;
 /// About how many times smaller than its content a whole record of source text is.
 const COMPRESSION_RATIO: usize = 4;
 
 /// What happens to a record that gets a local copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CopyPolicy {
-    /// It is stored too, because its batch is forwarded. So copies should be rare.
+    /// It is stored too, because its batch is forwarded.
     Add,
-    /// It is dropped. So copies should be small.
+    /// It is dropped.
     Replace,
 }
 
 /// Composes the newest of `links` into one delta, so that the chain is within the limit. An older link joins them
 /// while it is no larger than they are, so an edit is rewritten only a few times, as in a binomial counter.
-fn compose_newest_links(links: &[Record]) -> Option<Record> {
+/// The delta's base satisfies `is_usable_base`.
+fn compose_newest_links(links: &[Record], is_usable_base: impl Fn(Id) -> bool) -> Option<Record> {
     let (_, deltas) = links.split_last()?;
     let count_bytes = |deltas: &[Record]| {
         deltas
@@ -40,12 +41,14 @@ fn compose_newest_links(links: &[Record]) -> Option<Record> {
             .sum::<usize>()
     };
     let mut count = (deltas.len() + 1).checked_sub(MAX_DELTA_CHAIN_LENGTH)?;
-    while count < deltas.len() && deltas[count].payload.len() <= count_bytes(&deltas[..count]) {
+    while !is_usable_base(links.get(count)?.id)
+        || count < deltas.len() && deltas[count].payload.len() <= count_bytes(&deltas[..count])
+    {
         count += 1;
     }
     let record = compose_chain(&links[..=count])?;
     let content_bytes = record.content_length as usize;
-    let max_chain_bytes = MIN_FETCHED_CHAIN_BYTES.max(content_bytes / MIN_COMPOSED_DELTA_RATIO);
+    let max_chain_bytes = MIN_CHAIN_BYTES.max(content_bytes / MIN_COMPOSED_DELTA_RATIO);
     let is_small = record.payload.len() < content_bytes / COMPRESSION_RATIO
         && record.payload.len() + count_bytes(&deltas[count..]) < max_chain_bytes;
     is_small.then_some(record)
@@ -176,26 +179,12 @@ impl<'a> RecordVerifier<'a> {
 
     /// An added copy is staged before its batch, so it can be a delta only on a stored blob. Only a whole record repairs one.
     fn create_local_copy(&self, reconstruction: Reconstruction, is_new: bool) -> Record {
-        let Reconstruction {
-            artifact,
-            composed_record,
-            links,
-            ..
-        } = reconstruction;
-        if is_new && self.policy == CopyPolicy::Replace {
-            return compose_newest_links(&links)
-                .unwrap_or_else(|| Record::from_artifact(&artifact));
-        }
-        let is_usable = |record: &Record| {
-            is_new
-                && record.payload.len() < record.content_length as usize / MIN_COMPOSED_DELTA_RATIO
-                && record
-                    .base()
-                    .is_some_and(|root| !self.earlier_records.contains_key(&root))
-        };
-        composed_record
-            .filter(is_usable)
-            .unwrap_or_else(|| Record::from_artifact(&artifact))
+        let is_usable_base =
+            |id| self.policy == CopyPolicy::Replace || !self.earlier_records.contains_key(&id);
+        is_new
+            .then(|| compose_newest_links(&reconstruction.links, is_usable_base))
+            .flatten()
+            .unwrap_or_else(|| Record::from_artifact(&reconstruction.artifact))
     }
 
     fn add_earlier_record(&mut self, record: &Record, body_index: usize) {
