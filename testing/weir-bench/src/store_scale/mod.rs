@@ -41,6 +41,15 @@ enum Command {
         #[arg(long)]
         cold: bool,
     },
+    /// Measure the memory and the lookups of a store's index
+    Lookups {
+        /// Replaces a hub's memory for its index, in MiB
+        #[arg(long)]
+        index_memory_mb: Option<usize>,
+        /// Evict the store's files from the page cache first
+        #[arg(long)]
+        cold: bool,
+    },
     /// Start three hubs on links to a store (or on an empty directory), push to them, and kill and restart them
     Hubs {
         /// Confine the hubs to this many cores, and the agents to the others
@@ -79,6 +88,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         Command::Build { manifests } => history::build_store(&directory, manifests)?,
         Command::Versions(arguments) => versions::fill_store(&directory, &arguments)?,
         Command::Query { cold } => queries::measure_queries(&directory, cold)?,
+        Command::Lookups {
+            index_memory_mb,
+            cold,
+        } => queries::measure_lookups(&directory, index_memory_mb, cold)?,
         Command::Hubs { hub_cores, load } => {
             hubs::measure_hubs(&directory.canonicalize()?, hub_cores, &load)?
         }

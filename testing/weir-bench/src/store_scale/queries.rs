@@ -19,6 +19,7 @@ use super::{list_percentiles, open_store};
 const PAGE_SIZE: usize = 100;
 /// The files of a checkout.
 const BLOB_READ_COUNT: usize = 60_000;
+const LOOKUP_COUNT: usize = 10_000;
 
 pub(super) fn evict_files(directory: &Path) -> Result<()> {
     for entry in fs::read_dir(directory)? {
@@ -60,6 +61,46 @@ pub(super) fn measure_queries(directory: &Path, is_cold: bool) -> Result<Value> 
     report["anonymous_rss_mb"] = json!(read_anonymous_megabytes("self")?);
     report["read_mb"] = json!(read_process_field("self", "io", "read_bytes:")? / 1_000_000);
     Ok(report)
+}
+
+pub(super) fn measure_lookups(
+    directory: &Path,
+    index_memory_mb: Option<usize>,
+    is_cold: bool,
+) -> Result<Value> {
+    if is_cold {
+        evict_files(directory)?;
+    }
+    let mut options = StoreOptions::for_hub();
+    options.index_memory_bytes =
+        index_memory_mb.map_or(options.index_memory_bytes, |megabytes| megabytes << 20);
+    let read_device_bytes = || read_process_field("self", "io", "read_bytes:");
+    let start_time = Instant::now();
+    let (writer, _) = open_store(directory, options)?;
+    let (open_ms, open_bytes) = (start_time.elapsed().as_millis(), read_device_bytes()?);
+    let (store, mut random) = (writer.store(), rand::rng());
+    let absent_times = time_calls(LOOKUP_COUNT, || {
+        ensure!(store.get_presence(Reference::blob(Id(random.random())))? == Presence::Absent);
+        Ok(())
+    })?;
+    let absent_page_count = (read_device_bytes()? - open_bytes) / 4096;
+    let present_times = time_calls(LOOKUP_COUNT, || {
+        let page =
+            store.list_timeline_after(random.random_range(0..store.get_visible_count()), 1)?;
+        ensure!(store.get_presence(Reference::manifest(page[0].id))? == Presence::Durable);
+        Ok(())
+    })?;
+    let status = store.get_status();
+    Ok(json!({
+        "blob_count": status.blob_count,
+        "run_count": status.index_run_count,
+        "open_ms": open_ms,
+        "open_read_mb": open_bytes / 1_000_000,
+        "absent_id": absent_times,
+        "reads_per_absent_id": absent_page_count as f64 / LOOKUP_COUNT as f64,
+        "manifest_by_ordinal_and_id": present_times,
+        "anonymous_rss_mb": read_anonymous_megabytes("self")?,
+    }))
 }
 
 fn measure_visible_index(store: &Store, report: &mut Value) -> Result<()> {
