@@ -420,3 +420,27 @@ fn only_the_files_of_a_visible_parent_need_no_lookup() {
         );
     }
 }
+
+#[test]
+fn a_verification_reads_on_several_threads_and_finds_the_one_damaged_blob() {
+    let disk = Slow::new(MemoryDisk::new(0), ReadLog::default());
+    let blobs = Vec::from_iter((0..4200).map(|index| make_blob(format!("<blob {index}>"))));
+    let manifest = make_manifest(&make_header("main", 0, &[]), &[blobs[4199].reference()]);
+    let artifacts = [&manifest].into_iter().chain(&blobs);
+    commit(
+        &mut open(&disk.0),
+        &Vec::from_iter(artifacts.map(Record::from_artifact)),
+    );
+    let name = &list_files(&disk.0, ".log")[0];
+    let offset = memchr::memmem::find(&disk.0.read_file(name).unwrap(), b"<blob 3000>").unwrap();
+    disk.0.flip_bit(name, offset as u64, 0).unwrap();
+
+    let report = weir_store::verify_log(&disk).unwrap();
+    let expected = format!("the stored copy of {} is damaged", blobs[3000].reference());
+    assert_eq!(
+        (report.violations, report.visible_count),
+        (vec![expected], 1)
+    );
+    let thread_count = count_threads(&disk.1.lock().unwrap());
+    assert_eq!(thread_count > 1, weir_os::threads::get_core_count() > 1);
+}

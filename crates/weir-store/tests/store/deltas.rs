@@ -334,6 +334,35 @@ fn a_long_chain_of_small_edits_is_shortened_without_whole_copies() {
 }
 
 #[test]
+fn the_local_copies_of_a_long_history_repeat_each_edit_a_few_times() {
+    let mut content = vec![0; 64 << 10];
+    let mut random = blake3::Hasher::new().finalize_xof();
+    random.fill(&mut content);
+    let edit_content = |index: usize| {
+        random.fill(&mut content[index * 1000..][..100]);
+        make_blob(content.clone())
+    };
+    let versions: Vec<_> = (0..60).map(edit_content).collect();
+    let records = make_chain(&versions);
+    let delta_bytes: usize = records[1..].iter().map(Record::get_encoded_length).sum();
+    let mut writer = open(&MemoryDisk::new(0));
+    commit(&mut writer, &records[..1]);
+    let start_bytes = writer.store().get_status().log_bytes;
+    for batch in records[1..].chunks(1) {
+        commit(&mut writer, batch);
+    }
+    assert_eq!(
+        get_max_depth(writer.store(), &versions),
+        MAX_DELTA_CHAIN_LENGTH
+    );
+    let stored_bytes = (writer.store().get_status().log_bytes - start_bytes) as usize;
+    assert!(
+        stored_bytes < delta_bytes * 9 / 2,
+        "{stored_bytes} bytes for {delta_bytes} of deltas"
+    );
+}
+
+#[test]
 fn only_an_identical_duplicate_is_taken_without_a_rebuild() {
     let mut records = make_chain(&make_versions(2));
     let disk = MemoryDisk::new(0);
