@@ -13,8 +13,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
-use weir_node::{AdminConfig, ClientConfig, LeafHandle};
-use weir_sync::Tuning;
+use weir_node::{AdminConfig, ClientConfig, LeafHandle, NodeError};
+use weir_sync::{Request, Tuning};
 
 use super::leaves::create_tokens;
 use super::soak::{MixedOptions, run_mixed_load, summarize_intervals};
@@ -26,6 +26,7 @@ use crate::workload::{generate_arrivals, make_random};
 /// The fleet's rate for each agent.
 const PUSHES_PER_AGENT_SECOND: f64 = 5000.0 / 3000.0 / 60.0;
 const TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 const INTERVALS_PER_FAULT: usize = 4;
 
 #[derive(Args)]
@@ -125,7 +126,7 @@ fn create_leaf(
     let leaf = clone_leaf(&config, hub_name, &leaf_directory, Tuning::default())?;
     let add_agent = |secret: &String| {
         let agent = leaf.add_identity(secret)?;
-        pull_confirmed_tip(&agent)?;
+        agent.begin_request(Request::Connect).wait(TIMEOUT)?;
         Ok(agent)
     };
     secrets.iter().map(add_agent).collect()
@@ -168,7 +169,17 @@ fn hand_off_commit(
     let (sender, receiver) = (choose_agent().zip(choose_agent())).context("there is no agent")?;
     let generated = wire_agents.generate_task(1, random)?;
     let recorder = &wire_agents.recorder;
-    pull_confirmed_tip(sender)?;
+    // Any command of a tree connects its token.
+    for agent in [sender, receiver] {
+        drop(agent.begin_request(Request::Connect));
+    }
+    while let Err(error) = pull_confirmed_tip(sender) {
+        let is_retryable = matches!(error.downcast_ref(), Some(NodeError::Refused(error)) if error.code.is_retryable());
+        if !is_retryable || time.elapsed() > TIMEOUT {
+            return Err(error);
+        }
+        thread::sleep(RETRY_DELAY);
+    }
     sender.wait_until_visible(generated.task.base, TIMEOUT)?;
     recorder.add_latency("token.pull_ms", time, &Ok(()));
 
