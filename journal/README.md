@@ -139,6 +139,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [stalls](design/stalls.md) | One stalled party must delay no other |
 | [store-index](design/store-index.md) | The index: checksummed sorted runs |
 | [synchronized-maintenance](design/synchronized-maintenance.md) | Every node doing its maintenance at once |
+| [ten-times-the-agents](design/ten-times-the-agents.md) | What one machine showed of 30,000 agents on 1,000 leaves |
 | [tip-log](design/tip-log.md) | The tip log: library, file, timers and rebuilds |
 | [tips-on-leaves](design/tips-on-leaves.md) | Tips on leaves |
 | [token-location](design/token-location.md) | Where a leaf keeps its token, and a log file that another program replaced |

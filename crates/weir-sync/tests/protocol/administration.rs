@@ -122,6 +122,29 @@ fn revocation_and_expiry_end_open_connections_and_survive_a_restart() {
 }
 
 #[test]
+fn a_start_applies_each_of_the_records_that_several_threads_verify() {
+    let mut cluster = Cluster::start(2);
+    let secrets = Vec::from_iter((0..600).map(|index| format!("token-{index}")));
+    let revocations = secrets.iter().step_by(7).map(|secret| {
+        let hash = hash_token(secret);
+        AdminChange::RevokeToken { hash }
+    });
+    let changes = (secrets.iter().map(|secret| make_token(secret, None))).chain(revocations);
+    let key = get_admin_key();
+    let records = Vec::from_iter(changes.map(|change| key.sign_change(&change).unwrap()));
+    cluster.push_to_hub("hub-a", &records).unwrap();
+
+    cluster.network.kill("hub-b");
+    cluster.start_hub("hub-b");
+    cluster.wait_for_state("hub-b", NodeState::Serving);
+    for (index, secret) in secrets.iter().enumerate() {
+        let answer = cluster.connect_client(secret, "hub-b", secret);
+        let is_accepted = matches!(answer, Message::Welcome { .. });
+        assert_eq!(is_accepted, index % 7 != 0, "{secret}");
+    }
+}
+
+#[test]
 fn every_hub_can_be_replaced_while_a_leaf_learns_the_list() {
     let mut cluster = Cluster::start(2);
     let original_hubs = cluster.hubs.clone();

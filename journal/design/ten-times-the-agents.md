@@ -1,0 +1,52 @@
+# 30,000 agents, in parts that fit one machine
+
+## Problem
+
+The target is 30,000 agents on 1,000 shared leaves, at 50,000 pushes and 2,000 landings a minute, with a handoff p99 of 1 s. The cluster's budget allowed one run of it, so each part was first tried on one machine:
+the hubs' tokens, one hub's connections, and a leaf that follows 33 landings a second. That machine had a load average of 100 to 340 from builds, so the figures below are from two reserved cores, or are CPU times.
+
+## The hubs
+
+| Part | Finding | Change |
+|---|---|---|
+| A start with 30,000 tokens | It verified each signature on one thread before it listened, which is the whole outage when every hub restarts | All cores verify. From the store's opening to listening, in three alternated runs on two cores: 1.33, 1.80 and 1.64 s before; 0.99, 0.98 and 1.04 after |
+| Creating them, 30 in a push | Each push copies the map of all tokens. A hub's CPU for one grew from 7 ms with under 7,500 tokens to 13 ms with 30,000 | None. It is paid once, and a fleet that makes a token for each sandbox [issues](confined-tokens.md) them |
+| 4,250 connections of 2,000 tokens, under 20,000 pushes and 2,000 landings a minute | 0.35 cores, of which the state machine's thread had 0.13, and 270 MB. No loop over the connections runs more often than the tick | None |
+| All 50,000 pushes, on each of three hubs | 0.7 cores, and 635 MB after 140 s | None |
+| A restart of every hub under 4,800 tokens | Only pulls failed, with a retryable error. Tokens reconnect at their next use, so after 10 s a hub had a quarter of its earlier descriptors | None |
+
+A note in the store that lists the verified records would make a start's cost independent of the tokens. It would also be a second source of trust in the admin key, so it was not built.
+
+## A leaf of 30 trees
+
+`fleet local --shared --agents 30 --machines 2 --machine-cores 1 --fleet-agents 12000 --rate 20000 --search-share 0` gives each leaf the target's pushes and landings. One run of 150 s had 249 handoffs, on memory instead of a disk.
+
+| | p50 | p99 |
+|---|---|---|
+| Handoff, ms | 395 | 2,041 |
+| The files that its checkout changes | 2,778 | 14,654 |
+| The receiver's `.git`; the sender's, ms | 122; 37 | 890; 495 |
+| Comparing the trees; planning; the mount's update, ms | 11; 11; 18 | 168; 132; 124 |
+| The wait for the manifest, ms | 9 | 68 |
+
+The core was 44% busy: 19% with commands, 6% with the mounts' updates, 3% with the shared packs, and 3.5% with the leaf's replication. No function had over 1.3%.
+A checkout changes three times the files of one at 3,000 agents, since `main` moves four times as fast and each agent works at the same rate. The slowest handoff was a conflicting merge, whose commit read every merged file through the mount.
+
+A merge of [shared packs](shared-git-packs.md) held the lock under which any new pack is written. While it runs, nothing packs the new blobs, and after 1.5 s at this rate a checkout lacks 256 and needs a shared pack of its own. It then waited for the whole merge.
+A merge now has a temporary file of its own, and no lock. That was found by reading, after a run on busy cores in which `.git` took up to 9 s, and its gain is not measured.
+
+## The benchmark
+
+| Problem | Change |
+|---|---|
+| 1,000 clones are 160 GB, or 133 s on the links of 12 hubs | A host clones once, and `clone --image` copies that for its other leaves. The herd of 1,000 is therefore not part of the run |
+| One absent machine kept its senders from starting, and then theirs | They record a failure, and go on |
+| A conflict near the end landed up to a minute after the load, and convergence was timed from before that | A resolution ends with the load. The report times convergence from the last landing of any machine |
+| The warm-up discarded the samples of convergence, and a hub that did not answer discarded the whole report | Neither does |
+
+A report of 315,000 handoffs, from copies of four records, took 46 s of CPU and 2.4 GB.
+
+## Wrong guesses
+
+- That the hubs' single thread, or their limit of connections, would break first. A leaf's CPU for large checkouts does.
+- That 200 leaves in one process could time a reconnection on the busy machine. They need about seven cores to follow `main`, and their pulls took 30 s while the measured hub was idle.
