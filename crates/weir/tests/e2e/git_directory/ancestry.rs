@@ -375,7 +375,12 @@ fn assert_commit_is_refused(agent: &Agent, path: &str) {
         let error = agent
             .try_json(&["commit", option])
             .expect_error(1, "invalid_state");
-        assert!(get_string(&error, "message").contains(path), "{error}");
+        // The message names only the first five.
+        let paths = error["paths"].as_array().map_or(&[][..], Vec::as_slice);
+        assert!(
+            paths.iter().any(|other| other == path) || get_string(&error, "message").contains(path),
+            "{error}"
+        );
     }
 }
 
