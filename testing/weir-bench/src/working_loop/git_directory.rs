@@ -20,6 +20,8 @@ const KINDS: [(&str, &[&str]); 4] = [
     ("mounted", &["--mount"]),
     ("mounted-no-git", &["--mount", "--no-git"]),
 ];
+/// With `--merges`, each commit on `main` changes this file too.
+const CONFLICT_PATH: &str = "conflict.txt";
 const TASK_FILE_COUNT: usize = 10;
 /// The background work of one tree ends before the next is timed.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -37,6 +39,12 @@ pub(super) struct Options {
     /// How often each step is timed.
     #[arg(long, default_value_t = 5)]
     round_count: usize,
+    /// Also time two merges of each commit on `main` into a task: a clean one, and one with a conflict.
+    #[arg(long)]
+    merges: bool,
+    /// Leave out the trees of plain files.
+    #[arg(long)]
+    only_mounted: bool,
     /// The cores of the leaf and its commands.
     #[arg(long, value_delimiter = ',', default_value = "0,1")]
     cores: Vec<usize>,
@@ -92,7 +100,8 @@ fn run_git(root: &Path, arguments: &[&str]) -> Result<String> {
 
 impl Benchmark<'_> {
     fn run_steps(&mut self, seed: u64) -> Result<()> {
-        for (name, options) in KINDS {
+        let kinds = &KINDS[if self.options.only_mounted { 2 } else { 0 }..];
+        for &(name, options) in kinds {
             let milliseconds = self.add_tree(name, options)?;
             self.report
                 .add_sample(&format!("new tree, {name}"), milliseconds);
@@ -113,7 +122,7 @@ impl Benchmark<'_> {
         for (round, count) in counts.into_iter().enumerate() {
             let change = generate_uniform_change(&self.tree, &overlay, count, &mut random);
             let message = format!("Landing {round}");
-            self.weir.run(
+            let base = self.weir.run(
                 &self.leaf,
                 &[
                     "checkout",
@@ -124,19 +133,58 @@ impl Benchmark<'_> {
             )?;
             change.apply(&self.tree, &self.leaf)?;
             overlay.extend(change.0);
+            if self.options.merges {
+                fs::write(self.leaf.join(CONFLICT_PATH), &message)?;
+            }
             self.weir.run(&self.leaf, &["commit", "-m", &message])?;
             let reply = self.weir.run(&self.leaf, &["land", "-m", &message])?;
             if count > 100 {
                 std::thread::sleep(Duration::from_secs(self.options.landing_age_seconds));
             }
             let task = generate_uniform_change(&self.tree, &overlay, TASK_FILE_COUNT, &mut random);
-            for (kind, _) in KINDS {
+            for &(kind, _) in kinds {
                 let branch = format!("{kind}-{round}");
                 let arguments = ["checkout", get_text(&reply, "id")?, "--new-branch", &branch];
                 self.measure_command(&format!("checkout of {count}"), kind, &arguments, &message)?;
                 task.apply(&self.tree, &self.directory.join(kind))?;
                 self.measure_command("commit", kind, &["commit", "-m", "Task", "--push"], "Task")?;
+                if self.options.merges {
+                    let ids = [get_text(&base, "id")?, get_text(&reply, "id")?];
+                    self.measure_merges(kind, &branch, ids, count)?;
+                }
             }
+        }
+        Ok(())
+    }
+
+    /// Times merges of `landing_id`, which changes `count` files, into two new tasks from `base_id`.
+    fn measure_merges(
+        &mut self,
+        kind: &str,
+        branch_prefix: &str,
+        [base_id, landing_id]: [&str; 2],
+        count: usize,
+    ) -> Result<()> {
+        let root = self.directory.join(kind);
+        let merge_arguments = ["merge", landing_id, "-m", "Merge", "--push"];
+        for path in ["task.txt", CONFLICT_PATH] {
+            let branch = format!("{branch_prefix}-{path}");
+            (self.weir).run(&root, &["checkout", base_id, "--new-branch", &branch])?;
+            fs::write(root.join(path), &branch)?;
+            self.weir.run(&root, &["commit", "-m", "Task", "--push"])?;
+            if path != CONFLICT_PATH {
+                let name = format!("merge of {count}");
+                self.measure_command(&name, kind, &merge_arguments, "Merge")?;
+                continue;
+            }
+            std::thread::sleep(PAUSE);
+            let name = format!("conflicting merge of {count}, {kind}");
+            let run_merge = || self.weir.run_unchecked(&root, &merge_arguments);
+            let (status, reply) = self.report.measure(&name, run_merge)?;
+            ensure!(status == 3, "the {name} exited with {status}: {reply}");
+            fs::write(root.join(path), "Resolved")?;
+            let name = format!("commit of the resolved merge of {count}");
+            self.measure_command(&name, kind, &["commit", "-m", "Merge", "--push"], "Merge")?;
         }
         Ok(())
     }
