@@ -10,8 +10,8 @@ use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// An update has the old and the new index.
-const MAX_SPARE_COUNT: usize = 2;
+/// An update needs one, and updates of several trees can overlap.
+const MAX_SPARE_COUNT: usize = 3;
 const SPARE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The large maps that updates have freed, with the time of that. All trees of the process share them.

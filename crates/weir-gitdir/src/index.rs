@@ -3,19 +3,18 @@
 //! weir writes version 2, which every library reads, or version 3 if an entry has extended flags.
 
 mod conversion;
+mod splicing;
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bstr::ByteSlice;
 use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
 use sha1::{Digest, Sha1};
-use weir_os::threads::run_concurrently;
 
+pub(crate) use self::splicing::SplicedIndex;
 use crate::buffer::Buffer;
 use crate::graph::CommitGraph;
 use crate::input::{add_path, charge_memory, open_regular_file};
@@ -33,12 +32,7 @@ const FIXED_ENTRY_BYTES: usize = 62;
 const MAX_ENCODED_PATH_LENGTH: usize = 0xfff;
 /// About 8 million files. Offsets have 32 bits.
 const MAX_INDEX_BYTES: u64 = 1 << 30;
-/// git reads each block on a thread of its own, and starts one for each 10,000 entries.
-const ENTRIES_PER_BLOCK: usize = 10_000;
-
-/// A longer write gets huge pages of the page cache, which a virtual machine's host has often taken back. 7 MB then take
-/// up to 24 ms, and not 4.
-const WRITE_BYTES: usize = 256 << 10;
+pub(crate) const IGNORE_FILE_NAME: &[u8] = b".gitignore";
 
 /// The signature and the data of an extension.
 pub(crate) type Extension = ([u8; 4], Vec<u8>);
@@ -50,9 +44,11 @@ pub(crate) struct Index {
     /// Where each entry starts in `content`, and then where the last one ends.
     offsets: Vec<u32>,
     /// The entries that have flags, a stage, or no stat data.
-    pub irregular_indexes: Vec<usize>,
+    irregular_indexes: Vec<usize>,
+    /// The entries whose name is [`IGNORE_FILE_NAME`].
+    ignore_file_indexes: Vec<usize>,
     /// No entry has a later ctime, in seconds.
-    pub max_change_time: u32,
+    max_change_time: u32,
 }
 
 /// An encoded entry.
@@ -81,7 +77,7 @@ fn read_content(path: &Path) -> Result<Buffer> {
         let message = format!("its {length} bytes exceed the limit of {MAX_INDEX_BYTES}");
         return Err(Error::UnreadableIndex(message));
     }
-    // An update also builds the next index.
+    // An update can also encode as many new entries.
     charge_memory(2 * length).map_err(|error| add_path(&error, path))?;
     Ok(Buffer::read_file(&file, length as usize)?)
 }
@@ -104,6 +100,13 @@ impl<'a> Entry<'a> {
 
     fn is_irregular(self) -> bool {
         self.0[FLAGS_OFFSET] >> 4 != 0 || !self.has_stat()
+    }
+
+    fn is_ignore_file(self) -> bool {
+        let name = self
+            .get_path()
+            .split_last_chunk::<{ IGNORE_FILE_NAME.len() }>();
+        matches!(name, Some(([] | [.., b'/'], name)) if name == IGNORE_FILE_NAME)
     }
 
     fn locate_path(self) -> Option<Range<usize>> {
@@ -180,14 +183,14 @@ impl Replacement<'_> {
 }
 
 impl Index {
-    /// Returns an index without entries, which can grow by `capacity` bytes.
-    pub(crate) fn with_capacity(capacity: usize) -> io::Result<Self> {
-        let mut content = Buffer::with_capacity(HEADER_BYTES + capacity)?;
+    pub(crate) fn create_empty() -> io::Result<Self> {
+        let mut content = Buffer::with_capacity(HEADER_BYTES)?;
         content.extend(b"DIRC\0\0\0\x02\0\0\0\0");
         Ok(Self {
             content,
             offsets: vec![HEADER_BYTES as u32],
             irregular_indexes: Vec::new(),
+            ignore_file_indexes: Vec::new(),
             max_change_time: 0,
         })
     }
@@ -223,11 +226,14 @@ impl Index {
         let count = read_u32(&content, 8)? as usize;
         let mut offsets = Vec::with_capacity(count.min(content.len() / FIXED_ENTRY_BYTES) + 1);
         let (mut offset, mut irregular_indexes) = (HEADER_BYTES, Vec::new());
-        let mut max_change_time = 0;
+        let (mut max_change_time, mut ignore_file_indexes) = (0, Vec::new());
         for index in 0..count {
             let entry = Entry::parse(&content[offset..])?;
             if entry.is_irregular() {
                 irregular_indexes.push(index);
+            }
+            if entry.is_ignore_file() {
+                ignore_file_indexes.push(index);
             }
             max_change_time = read_u32(entry.0, 0)?.max(max_change_time);
             offsets.push(offset as u32);
@@ -238,6 +244,7 @@ impl Index {
             content,
             offsets,
             irregular_indexes,
+            ignore_file_indexes,
             max_change_time,
         };
         let extensions = index.iterate_extensions();
@@ -340,114 +347,5 @@ impl Index {
                 .find(|(name, _)| *name == signature)?
                 .1,
         )
-    }
-
-    /// Returns these entries after `replacements`, which are sorted by path. The result has no extension.
-    pub(crate) fn splice(&self, replacements: &[Replacement<'_>]) -> io::Result<Self> {
-        let added_bytes = replacements
-            .iter()
-            .map(|row| FIXED_ENTRY_BYTES + 10 + row.path.len());
-        let entries_end = self.offsets[self.get_entry_count()] as usize;
-        let mut new = Self::with_capacity(entries_end + added_bytes.sum::<usize>())?;
-        new.offsets.reserve(self.offsets.len() + replacements.len());
-        let change_times = replacements.iter().map(|row| row.stat.ctime.secs);
-        new.max_change_time = change_times.fold(self.max_change_time, u32::max);
-        let (mut next_index, mut encoding) = (0, Vec::new());
-        for replacement in replacements {
-            let replaced =
-                self.find_entries_from(next_index.max(replacement.min_index), replacement.path);
-            new.copy_entries(self, next_index..replaced.start);
-            next_index = replaced.end;
-            if let Some(file) = replacement.file {
-                replacement.encode(file, &mut encoding);
-                if Entry(&encoding).is_irregular() {
-                    new.irregular_indexes.push(new.get_entry_count());
-                }
-                new.content.extend(&encoding);
-                new.offsets.push(new.content.len() as u32);
-            }
-        }
-        new.copy_entries(self, next_index..self.get_entry_count());
-        let is_extended = |entry: Entry<'_>| entry.get_flags().contains(Flags::EXTENDED);
-        let version = 2 + u8::from(new.iterate_irregular_entries().any(is_extended));
-        new.content[7] = version;
-        let count = new.get_entry_count() as u32;
-        new.content[8..HEADER_BYTES].copy_from_slice(&count.to_be_bytes());
-        Ok(new)
-    }
-
-    fn copy_entries(&mut self, source: &Self, range: Range<usize>) {
-        let [start, end] = [range.start, range.end].map(|index| source.offsets[index]);
-        let (new_index, new_offset) = (self.get_entry_count(), self.content.len() as u32);
-        let [first, last] = [range.start, range.end].map(|bound| {
-            source
-                .irregular_indexes
-                .partition_point(|&index| index < bound)
-        });
-        let irregular_indexes = source.irregular_indexes[first..last].iter();
-        self.irregular_indexes
-            .extend(irregular_indexes.map(|index| index - range.start + new_index));
-        let end_offsets = source.offsets[range.start + 1..range.end + 1].iter();
-        self.offsets
-            .extend(end_offsets.map(|offset| offset - start + new_offset));
-        self.content
-            .extend(&source.content[start as usize..end as usize]);
-    }
-
-    /// Returns `extensions`, between the two with which git reads a large index on several threads.
-    fn encode_extensions(&self, mut extensions: Vec<Extension>) -> Vec<u8> {
-        let count = self.get_entry_count();
-        let encode_header = |(signature, data): &Extension| {
-            [*signature, (data.len() as u32).to_be_bytes()].concat()
-        };
-        if count >= 2 * ENTRIES_PER_BLOCK {
-            let mut table = 1_u32.to_be_bytes().to_vec();
-            for start in (0..count).step_by(ENTRIES_PER_BLOCK) {
-                let block = [
-                    self.offsets[start],
-                    ENTRIES_PER_BLOCK.min(count - start) as u32,
-                ];
-                table.extend(block.map(u32::to_be_bytes).as_flattened());
-            }
-            extensions.insert(0, (*b"IEOT", table));
-        }
-        // The fsmonitor hook finds the extensions through EOIE too.
-        if (extensions.iter()).any(|(signature, _)| matches!(signature, b"IEOT" | b"FSMN")) {
-            let header_hash =
-                Sha1::digest(Vec::from_iter(extensions.iter().flat_map(encode_header)));
-            extensions.push((
-                *b"EOIE",
-                [&self.offsets[count].to_be_bytes()[..], &header_hash].concat(),
-            ));
-        }
-        let mut content = Vec::new();
-        for extension in &extensions {
-            content.extend(encode_header(extension));
-            content.extend(&extension.1);
-        }
-        content
-    }
-
-    /// Writes the result of [`Self::splice`] to the empty `file`. Another thread hashes the entries while this one writes
-    /// them and runs `build_extensions`.
-    ///
-    /// The checksum keeps a concurrent `git status` from putting back the index that it read earlier.
-    pub(crate) fn write_to(
-        &self,
-        file: &File,
-        build_extensions: impl FnOnce() -> Result<Vec<Extension>>,
-    ) -> Result<()> {
-        let write_entries = || {
-            let mut writer = file;
-            (self.content.chunks(WRITE_BYTES)).try_for_each(|chunk| writer.write_all(chunk))
-        };
-        let ((extensions, result), hasher) = run_concurrently(
-            || (build_extensions(), write_entries()),
-            || Sha1::new_with_prefix(&*self.content),
-        );
-        result?;
-        let mut suffix = self.encode_extensions(extensions?);
-        suffix.extend(hasher.chain_update(&suffix).finalize());
-        Ok(file.write_all_at(&suffix, self.content.len() as u64)?)
     }
 }

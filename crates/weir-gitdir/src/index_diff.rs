@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bstr::ByteSlice;
+use foldhash::HashSet;
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
 
@@ -24,13 +25,13 @@ pub(crate) struct IndexDiff<'a> {
     pub differences: Vec<(Vec<u8>, Option<GitFile>)>,
     /// For each of `differences`, where the index has or would have its entries.
     pub entry_indexes: Vec<usize>,
-    /// The `TREE` extension of an index that equals the tree.
+    /// The `TREE` extension of an index that equals the tree, except perhaps in the unstored directories.
     pub tree_extension: Vec<u8>,
 }
 
 /// A directory of the `TREE` extension, which lists each before its subdirectories.
-struct CachedTree<'a> {
-    name: &'a [u8],
+pub(crate) struct CachedTree<'a> {
+    pub name: &'a [u8],
     /// The tree and the count of entries below it, unless git has invalidated them.
     summary: Option<(ObjectId, usize)>,
     /// The encoding of this directory and its descendants.
@@ -39,8 +40,20 @@ struct CachedTree<'a> {
     end_index: usize,
 }
 
+/// Iterates over the indexes of the subdirectories of `trees[index]`.
+pub(crate) fn iterate_subdirectories(
+    trees: &[CachedTree<'_>],
+    index: usize,
+) -> impl Iterator<Item = usize> {
+    let keep_inside = move |child| (child < trees[index].end_index).then_some(child);
+    std::iter::successors(keep_inside(index + 1), move |&child| {
+        keep_inside(trees[child].end_index)
+    })
+}
+
 fn parse_cached_trees(data: &[u8]) -> Option<Vec<CachedTree<'_>>> {
-    let mut trees: Vec<CachedTree<'_>> = Vec::new();
+    // A directory with an id has at least 25 bytes.
+    let mut trees: Vec<CachedTree<'_>> = Vec::with_capacity(data.len() / 25);
     // Each unfinished directory, with the count of its remaining subdirectories.
     let mut stack: Vec<(usize, usize)> = Vec::new();
     let mut rest = data;
@@ -52,12 +65,11 @@ fn parse_cached_trees(data: &[u8]) -> Option<Vec<CachedTree<'_>>> {
             Some(field)
         };
         let parse_count = |field: &[u8]| {
-            field
-                .to_str()
-                .ok()?
-                .parse::<u32>()
-                .ok()
-                .map(|count| count as usize)
+            let add_digit = |count: u32, &byte: &u8| {
+                (count.checked_mul(10)?).checked_add(char::from(byte).to_digit(10)?)
+            };
+            let count = field.iter().try_fold(0, add_digit)?;
+            (!field.is_empty()).then_some(count as usize)
         };
         let name = take_field(0)?;
         let entry_count = parse_count(take_field(b' ')?);
@@ -86,7 +98,7 @@ fn parse_cached_trees(data: &[u8]) -> Option<Vec<CachedTree<'_>>> {
 }
 
 /// Returns the directories of the `TREE` extension `data`, or none if it is damaged.
-fn load_cached_trees(data: &[u8]) -> io::Result<Vec<CachedTree<'_>>> {
+pub(crate) fn load_cached_trees(data: &[u8]) -> io::Result<Vec<CachedTree<'_>>> {
     // The shortest encoding of a directory has four bytes.
     charge_memory((data.len() / 4 * size_of::<CachedTree<'_>>()) as u64)?;
     Ok(parse_cached_trees(data).unwrap_or_default())
@@ -107,9 +119,12 @@ struct Walker<'a, 'b> {
     read_tree: &'b mut TreeReader<'b>,
     cached_data: &'a [u8],
     cached_trees: &'b [CachedTree<'a>],
+    unstored_ids: &'b HashSet<ObjectId>,
     /// The first entry that has not been compared.
     next_index: usize,
     path: Vec<u8>,
+    /// A buffer for one directory's part of the `TREE` extension.
+    header: Vec<u8>,
 }
 
 impl Walker<'_, '_> {
@@ -119,7 +134,10 @@ impl Walker<'_, '_> {
         name: &[u8],
         id: ObjectId,
         cached_index: Option<usize>,
+        is_parent_stored: bool,
     ) -> io::Result<usize> {
+        // git must find an id for each descendant of a directory that has one.
+        let is_stored = is_parent_stored || !self.unstored_ids.contains(&id);
         let (index, cached_trees) = (self.diff.index, self.cached_trees);
         let is_inside = |entry_index| {
             index
@@ -129,6 +147,7 @@ impl Walker<'_, '_> {
         if let Some(cached) = cached_index.map(|index| &cached_trees[index])
             && let Some((cached_id, count @ 1..)) = cached.summary
             && cached_id == id
+            && is_stored
             && is_inside(self.next_index + count - 1)
             && !is_inside(self.next_index + count)
         {
@@ -139,15 +158,12 @@ impl Walker<'_, '_> {
             return Ok(count);
         }
         check_directory_depth(self.path.len())?;
-        let mut children = Vec::new();
-        if let Some(parent_index) = cached_index {
-            let mut child_index = parent_index + 1;
-            while child_index < cached_trees[parent_index].end_index {
-                children.push((cached_trees[child_index].name, child_index));
-                child_index = cached_trees[child_index].end_index;
-            }
-            children.sort_unstable();
-        }
+        let child_indexes = cached_index
+            .into_iter()
+            .flat_map(|index| iterate_subdirectories(cached_trees, index));
+        let mut children =
+            Vec::from_iter(child_indexes.map(|index| (cached_trees[index].name, index)));
+        children.sort_unstable();
 
         let (prefix_length, header_offset) = (self.path.len(), self.diff.tree_extension.len());
         let (mut file_count, mut directory_count) = (0, 0);
@@ -166,8 +182,12 @@ impl Walker<'_, '_> {
                 self.path.push(b'/');
                 self.list_extra_entries(|path, current| path < current);
                 let child = children.binary_search_by_key(&name, |&(name, _)| name).ok();
-                file_count +=
-                    self.compare_directory(name, file.id, child.map(|index| children[index].1))?;
+                file_count += self.compare_directory(
+                    name,
+                    file.id,
+                    child.map(|index| children[index].1),
+                    is_stored,
+                )?;
                 directory_count += 1;
             } else {
                 self.compare_file(file);
@@ -176,12 +196,14 @@ impl Walker<'_, '_> {
             self.path.truncate(prefix_length);
         }
         self.list_extra_entries(<[u8]>::starts_with);
-        let mut header = name.to_vec();
-        writeln!(header, "\0{file_count} {directory_count}")?;
-        header.extend(id.as_slice());
-        self.diff
-            .tree_extension
-            .splice(header_offset..header_offset, header);
+        self.header.extend(name);
+        if is_stored {
+            writeln!(self.header, "\0{file_count} {directory_count}")?;
+            self.header.extend(id.as_slice());
+        } else {
+            writeln!(self.header, "\0-1 {directory_count}")?;
+        }
+        (self.diff.tree_extension).splice(header_offset..header_offset, self.header.drain(..));
         Ok(file_count)
     }
 
@@ -218,9 +240,11 @@ impl Walker<'_, '_> {
 }
 
 impl<'a> IndexDiff<'a> {
+    /// The `TREE` extension names none of the trees of `unstored_ids` that only such trees lead to.
     pub(crate) fn compute(
         index: &'a Index,
         tree_id: ObjectId,
+        unstored_ids: &HashSet<ObjectId>,
         mut read_tree: impl FnMut(ObjectId) -> io::Result<Arc<Vec<u8>>>,
     ) -> io::Result<Self> {
         let cached_data = index.get_extension(&TREE_EXTENSION).unwrap_or_default();
@@ -230,11 +254,13 @@ impl<'a> IndexDiff<'a> {
             read_tree: &mut read_tree,
             cached_data,
             cached_trees: &cached_trees,
+            unstored_ids,
             next_index: 0,
+            header: Vec::new(),
             path: Vec::new(),
         };
         walker.diff.tree_extension.reserve(cached_data.len() + 4096);
-        walker.compare_directory(b"", tree_id, cached_trees.first().map(|_| 0))?;
+        walker.compare_directory(b"", tree_id, cached_trees.first().map(|_| 0), false)?;
         Ok(walker.diff)
     }
 
@@ -252,9 +278,11 @@ impl<'a> IndexDiff<'a> {
         {
             return Ok(Self::create_empty(index));
         }
-        Self::compute(index, tree_id, |id| match id.is_empty_tree() {
-            true => Ok(Arc::default()),
-            false => graph.require_object(id).map(Arc::new),
+        Self::compute(index, tree_id, &HashSet::default(), |id| {
+            match id.is_empty_tree() {
+                true => Ok(Arc::default()),
+                false => graph.require_object(id).map(Arc::new),
+            }
         })
     }
 
@@ -328,18 +356,19 @@ mod tests {
             stat: Default::default(),
             min_index: 0,
         });
-        let index = Index::with_capacity(0)
-            .unwrap()
-            .splice(&replacements)
-            .unwrap();
-        let diff = IndexDiff::compute(&index, root_id, read_tree).unwrap();
+        let (empty_index, unstored_ids) = (Index::create_empty().unwrap(), HashSet::default());
+        let spliced_index = empty_index.splice(&replacements);
+        let index = spliced_index.to_index().unwrap().unwrap();
+        let diff = IndexDiff::compute(&index, root_id, &unstored_ids, read_tree).unwrap();
         assert_eq!(diff.differences.len(), 1);
-        let cyclic_result = IndexDiff::compute(&index, root_id, |_| Ok(Arc::new(root.clone())));
+        let cyclic_result = IndexDiff::compute(&index, root_id, &unstored_ids, |_| {
+            Ok(Arc::new(root.clone()))
+        });
         assert!(cyclic_result.is_err());
 
         let path = files.join("index");
         let file = std::fs::File::create(&path).unwrap();
-        index
+        spliced_index
             .write_to(&file, || Ok(vec![(TREE_EXTENSION, diff.tree_extension)]))
             .unwrap();
         let original = std::fs::read(&path).unwrap();
@@ -353,9 +382,9 @@ mod tests {
             std::os::unix::fs::FileExt::write_all_at(&file, &content, 0).unwrap();
             if let Ok(Some(index)) = Index::load(&path, &graph, false) {
                 loaded_count += 1;
-                let diff = IndexDiff::compute(&index, root_id, read_tree).unwrap();
+                let diff = IndexDiff::compute(&index, root_id, &unstored_ids, read_tree).unwrap();
                 assert!(diff.iterate_staged_changes().count() <= 5);
-                index.splice(&replacements[1..]).unwrap();
+                index.splice(&replacements[1..]).to_index().unwrap();
             }
         }
         assert!((5000..19_000).contains(&loaded_count), "{loaded_count}");

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
 use rustix::fs::{AtFlags, statat};
@@ -82,8 +82,8 @@ impl<'a> IndexBase<'a> {
         let files = changes.iter().filter(|change| change.new.is_some());
         let files = Vec::from_iter(files.map(|change| (&*change.path, change.new)));
         Ok(Self {
-            stats: read_stats(target, &scan, &files, |path| scan.is_unchanged(path))?,
-            old_index: old_index.map_or_else(|| Index::with_capacity(0), Ok)?,
+            stats: read_stats(target, &scan, &files, |path, _| scan.is_unchanged(path))?,
+            old_index: old_index.map_or_else(Index::create_empty, Ok)?,
             rewritten_paths: old.rewritten_paths,
             scan,
             files,
@@ -99,7 +99,19 @@ impl<'a> IndexBase<'a> {
         (staged, kept_state): (StagedFiles<'_>, &IndexState),
         mut trees: TreeBuilder<'_>,
     ) -> Result<(PathBuf, bool)> {
-        let diff = IndexDiff::compute(&self.old_index, trees.root_id, |id| trees.read_tree(id))?;
+        let equals_head = trees.root_id == staged.head_tree_id
+            && staged.paths.is_empty()
+            && !trees.root_id.is_empty_tree();
+        // git must not find a tree id for staged files, since no pack has those trees.
+        let mut unstored_ids = HashSet::default();
+        if !equals_head {
+            unstored_ids = trees.list_edited_ids();
+            unstored_ids.insert(trees.root_id);
+        }
+        let mut diff = IndexDiff::compute(&self.old_index, trees.root_id, &unstored_ids, |id| {
+            trees.read_tree(id)
+        })?;
+        let tree_extension = std::mem::take(&mut diff.tree_extension);
         // An edit of the same size in the second of a file's stat data would go unnoticed once the index is newer.
         let paths = (self.scan.changed_paths.iter().chain(&self.rewritten_paths))
             .chain(kept_state.hidden_files.keys().map(|path| &path.0))
@@ -133,20 +145,13 @@ impl<'a> IndexBase<'a> {
             replacements.extend(staged.conflict_stages);
             replacements.sort_by_key(|replacement| replacement.path);
         }
-        let index = self.old_index.splice(&replacements)?;
-
-        // git must not find a tree id for staged files, since no pack has those trees.
-        let equals_head = trees.root_id == staged.head_tree_id
-            && staged.paths.is_empty()
-            && !trees.root_id.is_empty_tree();
-        let mut extensions =
-            Vec::from_iter(equals_head.then_some((TREE_EXTENSION, diff.tree_extension)));
+        let index = self.old_index.splice(&replacements);
         let (file, path) = files.create_temporary_file("index")?;
         let mut modified_time = self.scan.time;
         index.write_to(&file, || {
-            let indexes = [&self.old_index, &index];
+            let mut extensions = vec![(TREE_EXTENSION, tree_extension)];
             modified_time =
-                add_monitor_extensions(&mut extensions, files, target, &self.scan, indexes)?;
+                add_monitor_extensions(&mut extensions, files, target, &self.scan, &index)?;
             Ok(extensions)
         })?;
         // git trusts the stat data only of files that are older than the index.
@@ -184,15 +189,16 @@ impl<'a> IndexBase<'a> {
                 .unwrap_or_else(|| tree.find_file(path))
         };
         let files = Vec::from_iter(others.iter().map(|row| (row.path, find_file(row.path))));
-        let stats = read_stats(target, &self.scan, &files, |path| {
+        let stats = read_stats(target, &self.scan, &files, |path, is_stored| {
             if !staged_paths.contains(path) {
                 return self.scan.is_unchanged(path);
             }
             // `git merge --abort` fails on a staged file without stat data.
             let row = &others[others.partition_point(|row| row.path < path)];
-            validate_path(path).is_ok()
-                && hash_file(&target.tree_root.join(OsStr::from_bytes(path)))
-                    .is_ok_and(|file| file == row.file)
+            is_stored
+                || validate_path(path).is_ok()
+                    && hash_file(&target.tree_root.join(OsStr::from_bytes(path)))
+                        .is_ok_and(|file| file == row.file)
         })?;
         for (replacement, stat) in others.into_iter().zip(stats) {
             replacement.stat = stat;
@@ -254,11 +260,12 @@ pub(crate) fn stage_files<'a>(
 }
 
 /// Returns the stat data of each of `files`. It is zero unless the file `was_intact` after `scan` began, and has been since.
+/// That function also gets whether a mount's server has exactly this file at the path.
 fn read_stats(
     target: &Target<'_>,
     scan: &Scan,
     files: &[(&[u8], Option<FileState>)],
-    was_intact: impl Fn(&[u8]) -> bool + Sync,
+    was_intact: impl Fn(&[u8], bool) -> bool + Sync,
 ) -> io::Result<Vec<Stat>> {
     if files.is_empty() {
         return Ok(Vec::new());
@@ -277,8 +284,9 @@ fn read_stats(
     };
     let precedes_scan = |stat: &Stat| SystemTime::from(stat.ctime) < scan.time;
     let read_stat = |&index: &usize| {
-        let path = Some(files[index].0).filter(|path| was_intact(path))?;
-        get_mounted_stat(index)
+        let mounted_stat = get_mounted_stat(index);
+        let path = Some(files[index].0).filter(|path| was_intact(path, mounted_stat.is_some()))?;
+        mounted_stat
             // A path from the old index can be anything.
             .or_else(|| validate_path(path).ok().and_then(|()| read_path_stat(path)))
             .filter(precedes_scan)

@@ -9,13 +9,9 @@ use std::time::{Duration, SystemTime};
 pub use self::untracked_cache::DirectorySnapshot;
 use self::untracked_cache::encode_untracked_cache;
 use crate::files::Files;
-use crate::index::{Extension, Index};
-use crate::index_diff::TREE_EXTENSION;
+use crate::index::{Extension, SplicedIndex};
 use crate::settings::configure_monitor;
 use crate::{Scan, Target};
-
-/// A TREE extension without any id. The hook trusts no index that lacks the extension.
-const INVALID_TREE: &[u8] = b"\0-1 0\n";
 
 /// The state of the working tree from which the hook reports changes.
 pub struct MonitorSnapshot {
@@ -25,25 +21,23 @@ pub struct MonitorSnapshot {
     pub directories: Option<DirectorySnapshot>,
 }
 
-/// Sets git up for the hook if `scan` has a snapshot, and adds the extensions of the new `index`. Returns its mtime.
+/// Sets git up for the hook if `scan` has a snapshot, and adds the extensions of the new `index` after TREE, which is
+/// the first. Returns its mtime.
 pub(crate) fn add_monitor_extensions(
     extensions: &mut Vec<Extension>,
     files: &Files,
     target: &Target<'_>,
     scan: &Scan,
-    [old_index, index]: [&Index; 2],
+    index: &SplicedIndex<'_>,
 ) -> io::Result<SystemTime> {
     let usage = configure_monitor(files, target.tree_root, scan.snapshot.as_ref())?;
     let Some(snapshot) = scan.snapshot.as_ref().filter(|_| usage.has_hook) else {
         return Ok(scan.time);
     };
-    if !(extensions.iter()).any(|(signature, _)| *signature == TREE_EXTENSION) {
-        extensions.push((TREE_EXTENSION, INVALID_TREE.to_vec()));
-    }
     if let Some(directories) = &snapshot.directories
         && usage.has_untracked_cache
     {
-        let data = encode_untracked_cache(files, target, directories, [old_index, index])?;
+        let data = encode_untracked_cache(files, target, directories, index, &extensions[0].1)?;
         extensions.push((*b"UNTR", data));
     }
     let bitmap = encode_bitmap(&index.irregular_indexes);

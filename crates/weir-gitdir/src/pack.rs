@@ -9,7 +9,7 @@ mod encoding;
 mod writer;
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use gix_hash::ObjectId;
+use sha1::{Digest, Sha1};
 use weir_os::files::allow_absence;
 
 pub(crate) use self::blob_map::BlobMap;
@@ -187,11 +188,16 @@ impl Pack {
 
 /// Returns the hash of the first `byte_count` bytes of `file`, whose offset must be zero.
 fn hash_prefix(file: &File, byte_count: u64) -> io::Result<ObjectId> {
-    let mut hasher = gix_hash::io::Write::new(io::sink(), HASH_KIND);
+    // A checksum needs no detection of collisions.
+    let mut hasher = Sha1::new();
     let mut input =
-        BufReader::with_capacity(byte_count.min(1 << 18) as usize, file.take(byte_count));
-    io::copy(&mut input, &mut hasher)?;
-    hasher.hash.try_finalize().map_err(convert_error)
+        BufReader::with_capacity(byte_count.min(1 << 16) as usize, file.take(byte_count));
+    while let bytes @ [_, ..] = input.fill_buf()? {
+        hasher.update(bytes);
+        let length = bytes.len();
+        input.consume(length);
+    }
+    Ok(ObjectId::Sha1(hasher.finalize().into()))
 }
 
 fn has_valid_checksum(path: &Path) -> io::Result<bool> {

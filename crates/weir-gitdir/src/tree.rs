@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use bstr::ByteSlice;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
 use gix_object::{CommitRefIter, Kind};
@@ -74,15 +74,6 @@ impl GitFile {
     }
 }
 
-/// How an entry of each mode starts, in a tree that weir wrote.
-const MODE_PREFIXES: [(Mode, &[u8]); 5] = [
-    (Mode::FILE, b"100644 "),
-    (Mode::DIR, b"40000 "),
-    (Mode::FILE_EXECUTABLE, b"100755 "),
-    (Mode::SYMLINK, b"120000 "),
-    (Mode::COMMIT, b"160000 "),
-];
-
 /// An entry of a tree object that weir wrote.
 pub(crate) struct TreeEntry<'a> {
     pub name: &'a [u8],
@@ -96,8 +87,13 @@ pub(crate) fn parse_tree(object: &[u8]) -> io::Result<Vec<TreeEntry<'_>>> {
     while !rest.is_empty() {
         let offset = object.len() - rest.len();
         let mut parse_entry = || {
-            let (mode, text) = (MODE_PREFIXES.iter())
-                .find_map(|&(mode, prefix)| Some((mode, rest.strip_prefix(prefix)?)))?;
+            let (mode, text) = match rest.split_first_chunk()? {
+                (b"100644 ", text) => (Mode::FILE, text),
+                (b"100755 ", text) => (Mode::FILE_EXECUTABLE, text),
+                (b"120000 ", text) => (Mode::SYMLINK, text),
+                (b"160000 ", text) => (Mode::COMMIT, text),
+                _ => (Mode::DIR, rest.strip_prefix(b"40000 ")?),
+            };
             let (name, text) = text.split_at(text.find_byte(0)?);
             let id;
             (id, rest) = text[1..].split_first_chunk()?;
@@ -113,13 +109,14 @@ pub(crate) fn parse_tree(object: &[u8]) -> io::Result<Vec<TreeEntry<'_>>> {
 }
 
 fn encode_entry(name: &[u8], file: GitFile, object: &mut Vec<u8>) {
-    let row = MODE_PREFIXES.iter().find(|(mode, _)| *mode == file.mode);
-    for part in [
-        row.unwrap_or(&MODE_PREFIXES[0]).1,
-        name,
-        b"\0",
-        file.id.as_slice(),
-    ] {
+    let prefix: &[u8] = match file.mode {
+        Mode::DIR => b"40000 ",
+        Mode::FILE_EXECUTABLE => b"100755 ",
+        Mode::SYMLINK => b"120000 ",
+        Mode::COMMIT => b"160000 ",
+        _ => b"100644 ",
+    };
+    for part in [prefix, name, b"\0", file.id.as_slice()] {
         object.extend_from_slice(part);
     }
 }
@@ -246,6 +243,11 @@ impl<'a> TreeBuilder<'a> {
         self.manifest_id = id;
         self.written_ids.extend(id.map(|id| (id, self.root_id)));
         Ok(())
+    }
+
+    /// Returns the trees of each directory at or below which there has been an edit since the last manifest was written.
+    pub(crate) fn list_edited_ids(&self) -> HashSet<ObjectId> {
+        self.unwritten_ids.iter().copied().collect()
     }
 
     pub(crate) fn read_tree(&mut self, id: ObjectId) -> io::Result<Arc<Vec<u8>>> {

@@ -165,6 +165,7 @@ impl Index {
             stat: entry.get_stat(),
             min_index: 0,
         }));
-        Ok(Self::with_capacity(0)?.splice(&replacements)?)
+        let index = Self::create_empty()?.splice(&replacements).to_index()?;
+        index.ok_or_else(|| create_damage_error(path))
     }
 }

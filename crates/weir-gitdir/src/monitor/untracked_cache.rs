@@ -6,19 +6,18 @@
 
 use std::io;
 
-use bstr::ByteSlice;
-use foldhash::HashSet;
+use foldhash::HashMap;
 use gix_hash::ObjectId;
 use parking_lot::Mutex;
-use weir_format::path::{iterate_ancestors, split_path, to_prefix};
+use weir_format::path::split_path;
 use weir_fsmonitor::UntrackedHeader;
 
 use super::encode_bitmap;
 use crate::files::Files;
-use crate::index::{Entry, Index};
+use crate::index::{IGNORE_FILE_NAME, SplicedIndex};
+use crate::index_diff::{CachedTree, iterate_subdirectories, load_cached_trees};
 use crate::{HASH_KIND, Target};
 
-const IGNORE_FILE_NAME: &[u8] = b".gitignore";
 /// The size of git's stat data. That of a cached directory is zero, so git trusts it only with the hook.
 const STAT_BYTES: usize = 36;
 /// `DIR_SHOW_OTHER_DIRECTORIES | DIR_HIDE_EMPTY_DIRECTORIES`, the flags of a plain `git status`.
@@ -38,22 +37,17 @@ pub struct DirectorySnapshot {
     pub is_root_path_reported: bool,
 }
 
-/// A directory that has an entry below it.
-struct Directory<'a> {
-    prefix: &'a [u8],
-    name: &'a [u8],
-    subdirectory_indexes: Vec<usize>,
-    ignore_file_id: Option<ObjectId>,
-}
-
-/// Returns the data of the extension for `index`, which replaces `old_index`.
+/// Returns the data of the extension for `index`, whose TREE extension is `tree_extension`. That lacks only directories
+/// in which every file has a conflict.
 pub(super) fn encode_untracked_cache(
     files: &Files,
     target: &Target<'_>,
     snapshot: &DirectorySnapshot,
-    [old_index, index]: [&Index; 2],
+    index: &SplicedIndex<'_>,
+    tree_extension: &[u8],
 ) -> io::Result<Vec<u8>> {
-    let old_header = old_index
+    let old_header = index
+        .old_index
         .get_extension(b"UNTR")
         .and_then(|mut data| UntrackedHeader::read(&mut data));
     let mut output = encode_header(files, snapshot, old_header)?;
@@ -61,46 +55,37 @@ pub(super) fn encode_untracked_cache(
     let unknown_paths = (snapshot.unobserved_paths.iter().map(|path| &**path))
         .chain(target.merged_files.iter().map(|&(path, _)| path))
         .chain(target.conflicted_paths.iter().copied());
-    let directories = list_directories(index.iterate_entries());
-    append_directories(&mut output, &directories, unknown_paths);
+    let mut marks = DirectoryMarks::default();
+    for path in unknown_paths {
+        marks.add_directory(path, true).is_unknown = true;
+    }
+    for &(path, id) in &index.ignore_files {
+        let (prefix, _) = split_path(path);
+        marks.add_directory(prefix, false).ignore_file_id = Some(id);
+    }
+    append_directories(&mut output, &load_cached_trees(tree_extension)?, &marks);
     Ok(output)
 }
 
-/// Returns the directories of the sorted `entries`. The first is the root.
-fn list_directories<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Vec<Directory<'a>> {
-    let create_directory = |prefix, name| Directory {
-        prefix,
-        name,
-        subdirectory_indexes: Vec::new(),
-        ignore_file_id: None,
-    };
-    let mut directories = vec![create_directory(b"", b"")];
-    let (mut current_index, mut ancestor_indexes) = (0, Vec::new());
-    for entry in entries {
-        let path = entry.get_path();
-        // Most entries are in the directory of the previous one.
-        let name = path.strip_prefix(directories[current_index].prefix);
-        if name.is_none_or(|name| name.find_byte(b'/').is_some()) {
-            let (prefix, _) = split_path(path);
-            while !prefix.starts_with(directories[current_index].prefix) {
-                current_index = ancestor_indexes.pop().expect("the root's prefix is empty");
-            }
-            let mut length = directories[current_index].prefix.len();
-            for component in prefix[length..].split_inclusive(|&byte| byte == b'/') {
-                length += component.len();
-                let new_index = directories.len();
-                let name = &component[..component.len() - 1];
-                directories.push(create_directory(&prefix[..length], name));
-                let parent = &mut directories[current_index];
-                parent.subdirectory_indexes.push(new_index);
-                ancestor_indexes.push(std::mem::replace(&mut current_index, new_index));
-            }
-        }
-        if path[directories[current_index].prefix.len()..] == *IGNORE_FILE_NAME {
-            directories[current_index].ignore_file_id = Some(entry.get_file().id);
-        }
+/// What the cache must say about a directory and its descendants, beyond their names.
+#[derive(Default)]
+struct DirectoryMarks<'a> {
+    /// Whether any name at or below it may be untracked.
+    is_unknown: bool,
+    has_unknown_descendant: bool,
+    ignore_file_id: Option<ObjectId>,
+    subdirectories: HashMap<&'a [u8], Self>,
+}
+
+impl<'a> DirectoryMarks<'a> {
+    /// Returns the marks of `path`. If it `is_unknown`, its ancestors are marked.
+    fn add_directory(&mut self, path: &'a [u8], is_unknown: bool) -> &mut Self {
+        let names = path.split(|&byte| byte == b'/');
+        (names.filter(|name| !name.is_empty())).fold(self, |parent, name| {
+            parent.has_unknown_descendant |= is_unknown;
+            parent.subdirectories.entry(name).or_default()
+        })
     }
-    directories
 }
 
 fn encode_header(
@@ -139,44 +124,41 @@ fn encode_header(
     Ok(header)
 }
 
-/// Each directory is cached as having no untracked name, unless it is at, above or below one of `unknown_paths`.
-fn append_directories<'a>(
+/// Each directory is cached as having no untracked name, unless it is at, above or below an unknown one of `root_marks`.
+fn append_directories(
     output: &mut Vec<u8>,
-    directories: &[Directory<'_>],
-    unknown_paths: impl Iterator<Item = &'a [u8]>,
+    directories: &[CachedTree<'_>],
+    root_marks: &DirectoryMarks<'_>,
 ) {
-    let (mut unknown_prefixes, mut ancestor_prefixes) = (HashSet::default(), HashSet::default());
-    for path in unknown_paths {
-        unknown_prefixes.insert(to_prefix(path));
-        ancestor_prefixes.insert(&path[..0]);
-        ancestor_prefixes.extend(iterate_ancestors(path).map(|ancestor| &path[..=ancestor.len()]));
-    }
+    output.reserve(directories.len() * (STAT_BYTES + 16));
     append_varint(output, directories.len());
     let (mut valid_numbers, mut ignore_file_numbers) = (Vec::new(), Vec::new());
     let mut ignore_file_ids = Vec::<u8>::new();
-    // Each has the index of a directory, and whether its parent is at or below an unknown path.
-    let mut pending = vec![(0, false)];
+    // Each has the index of a directory, its marks, and whether its parent is at or below an unknown path.
+    let mut pending = vec![(0, Some(root_marks), false)];
     for number in 0..directories.len() {
-        let (index, is_parent_unknown) = pending.pop().expect("each directory has a parent");
-        let directory = &directories[index];
-        let is_unknown = is_parent_unknown || unknown_prefixes.contains(directory.prefix);
-        if !is_unknown && !ancestor_prefixes.contains(directory.prefix) {
+        let (index, marks, is_parent_unknown) = pending.pop().expect("each directory has a parent");
+        let is_unknown = is_parent_unknown || marks.is_some_and(|marks| marks.is_unknown);
+        if !is_unknown && !marks.is_some_and(|marks| marks.has_unknown_descendant) {
             valid_numbers.push(number);
         }
         // Without the id, git would apply none of this directory's rules below it.
-        if let Some(id) = directory.ignore_file_id {
+        if let Some(id) = marks.and_then(|marks| marks.ignore_file_id) {
             ignore_file_numbers.push(number);
             ignore_file_ids.extend(id.as_slice());
         }
-        append_varint(output, 0);
-        append_varint(output, directory.subdirectory_indexes.len());
-        output.extend(directory.name);
-        output.push(0);
-        // git searches by name, which is not the order of the entries: `a` precedes `a.c`, but `a.c/` precedes `a/`.
         let start = pending.len();
-        let subdirectory_indexes = directory.subdirectory_indexes.iter();
-        pending.extend(subdirectory_indexes.map(|&index| (index, is_unknown)));
-        pending[start..].sort_by_key(|&(index, _)| std::cmp::Reverse(directories[index].name));
+        pending.extend(iterate_subdirectories(directories, index).map(|child| {
+            let name = directories[child].name;
+            let marks = marks.and_then(|marks| marks.subdirectories.get(name));
+            (child, marks, is_unknown)
+        }));
+        // git searches by name, which is not the order of the entries: `a` precedes `a.c`, but `a.c/` precedes `a/`.
+        pending[start..].sort_by_key(|&(index, ..)| std::cmp::Reverse(directories[index].name));
+        append_varint(output, 0);
+        append_varint(output, pending.len() - start);
+        output.extend(directories[index].name);
+        output.push(0);
     }
     for numbers in [&valid_numbers[..], &[], &ignore_file_numbers] {
         output.extend(encode_bitmap(numbers));

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{GitUser, land_task, start_project};
-use crate::support::{Agent, Cluster, can_mount_trees, wait_until};
+use crate::support::{Agent, Cluster, can_mount_trees, get_string, wait_until};
 
 /// A directory sorts as if its name ended in a slash, which is between `.` and `0`.
 const NAMES: [&str; 5] = ["a", "a-b", "a.b", "a0", "b"];
@@ -122,6 +122,57 @@ fn index_is_exact_after_any_sequence_of_checkouts_and_commits() {
                 &agent,
                 &format!("seed {seed}, step {step}, after git {command}"),
             );
+        }
+    }
+}
+
+#[test]
+fn index_of_a_pending_merge_has_exactly_the_right_cached_trees() {
+    let seed_count = std::env::var("WEIR_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
+    for seed in 0..2 * seed_count {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let cluster = Cluster::start(2);
+        let is_mounted = seed % 2 == 1 && can_mount_trees();
+        let agent = cluster.clone_agent("agent", &["--mount"][..usize::from(is_mounted)]);
+        agent.write_file("untouched/file", "");
+        agent.run_json(&["commit", "-m", "Start", "--branch", "task"]);
+        let untouched_id = agent.run_git("rev-parse HEAD:untouched");
+        let untouched_id = weir_gitdir::ObjectId::from_hex(untouched_id.as_bytes()).unwrap();
+        let mut commit_edits = |name: &str| {
+            edit_randomly(&agent, random);
+            agent.write_file(name, "");
+            get_string(&agent.run_json(&["commit", "-m", name]), "id")
+        };
+        for step in 0..8 {
+            let description = format!("seed {seed}, step {step}");
+            let base_id = get_string(&agent.run_json(&["status"]), "id");
+            let their_id = commit_edits(&format!("theirs-{step}"));
+            agent.run_json(&["checkout", &base_id]);
+            commit_edits(&format!("ours-{step}"));
+            let status = agent
+                .try_json(&["merge", &their_id, "--no-commit"])
+                .exit_status;
+            assert!(matches!(status, Some(0 | 3)), "{description}");
+            let index = fs::read(agent.directory.join(".git/index")).unwrap();
+            assert!(index.windows(20).any(|id| id == untouched_id.as_slice()));
+            agent.run_git("fsck --strict --no-dangling");
+
+            agent.write_file(format!("theirs-{step}"), "edited after the merge");
+            let conflicted_paths = agent.run_git("diff --name-only --diff-filter=U");
+            for path in conflicted_paths.split_whitespace() {
+                let _ = fs::remove_file(agent.directory.join(path));
+                agent.try_json(&["resolve", path]);
+            }
+            agent.run_git("add --all");
+            let cached_tree_id = agent.run_git("write-tree");
+            agent.run_json(&["commit", "-m", "Merge"]);
+            assert_eq!(
+                agent.run_git("rev-parse HEAD^{tree}"),
+                cached_tree_id,
+                "{description}"
+            );
+            agent.run_git("-c core.fsmonitor=false update-index --refresh");
+            assert_index_is_exact(&agent, &description);
         }
     }
 }
