@@ -8,17 +8,16 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::files::{
     Files, PRIVATE_DIRECTORY, StagedFile, close_in_background, delete_file, link_or_copy_file,
+    swap_in_file,
 };
 use crate::input::open_regular_file;
 use crate::{Error, Result};
 
 /// Exists while an update is pending. A copy of the directory may have it beside files that are no placeholders.
-/// Once the tree has moved, it has the text of the next `HEAD`, with which weir-worktree evaluates `includeIf`.
 const PENDING_MARKER: &str = "weir/pending";
 /// Exists from the start of an update until the next barrier saves a real `packed-refs`.
 const UPDATE_MARKER: &str = "weir/update-started";
@@ -84,7 +83,8 @@ impl GuardedFile {
     }
 
     fn install_placeholder(self, files: &Files) -> io::Result<()> {
-        files.replace_without_sync(self.get_name(), self.get_placeholder())
+        let template_name = format!("{PRIVATE_DIRECTORY}/placeholder-{}", self.get_name());
+        files.replace_with_template(self.get_name(), &template_name, self.get_placeholder())
     }
 }
 
@@ -139,11 +139,6 @@ impl Barrier {
         })
     }
 
-    /// Announces that the next `HEAD` has `content`, apart from the digits of a commit id.
-    pub(crate) fn announce_head(&self, content: &[u8]) -> io::Result<()> {
-        self.files.replace_without_sync(PENDING_MARKER, content)
-    }
-
     /// Records that the refs are about to change. Until [`Self::publish_refs`] they are a mix of git's and weir's.
     pub(crate) fn start_update(&self) -> io::Result<()> {
         self.files.replace_without_sync(UPDATE_MARKER, b"")
@@ -192,10 +187,7 @@ impl Barrier {
         let files = &self.files;
         let index_path = files.join(GuardedFile::Index.get_name());
         if let Some(new_path) = new_path {
-            // ext4 would start to write the file's data at once in a rename that replaces another file.
-            renameat_with(CWD, new_path, CWD, &index_path, RenameFlags::EXCHANGE)
-                .or_else(|_| fs::rename(new_path, &index_path))?;
-            delete_file(new_path)?;
+            swap_in_file(new_path, &index_path)?;
         } else {
             fs::rename(self.locate_previous(GuardedFile::Index)?, &index_path)?;
         }

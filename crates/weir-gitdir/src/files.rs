@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use weir_os::files::{allow_absence, start_writeback};
 
 use crate::input::{open_regular_file, read_file};
@@ -69,12 +70,16 @@ impl Files {
         }
     }
 
-    /// Creates a file with a new inode. Each `label` has one path, so a crash leaks nothing.
-    pub(crate) fn create_temporary_file(&self, label: &str) -> io::Result<(File, PathBuf)> {
-        let path = self.join(format!(
+    fn get_temporary_path(&self, label: &str) -> PathBuf {
+        self.join(format!(
             "{PRIVATE_DIRECTORY}/{}-{label}",
             self.temporary_prefix
-        ));
+        ))
+    }
+
+    /// Creates a file with a new inode. Each `label` has one path, so a crash leaks nothing.
+    pub(crate) fn create_temporary_file(&self, label: &str) -> io::Result<(File, PathBuf)> {
+        let path = self.get_temporary_path(label);
         delete_file(&path)?;
         let file = File::create_new(&path)?;
         file.set_permissions(Permissions::from_mode(self.mode & 0o666))?;
@@ -99,7 +104,32 @@ impl Files {
     pub(crate) fn replace_without_sync(&self, name: &str, content: &[u8]) -> io::Result<()> {
         let (mut file, temporary_path) = self.create_temporary_file("file")?;
         file.write_all(content)?;
-        fs::rename(temporary_path, self.join(name))
+        swap_in_file(&temporary_path, &self.join(name))
+    }
+
+    /// Replaces the file `name` atomically with a link to `template_name`, which is made to hold `content`. Unlike a new
+    /// file, that needs no block, and no write to the disk.
+    pub(crate) fn replace_with_template(
+        &self,
+        name: &str,
+        template_name: &str,
+        content: &[u8],
+    ) -> io::Result<()> {
+        let (template_path, temporary_path) =
+            (self.join(template_name), self.get_temporary_path("file"));
+        // A tool may have overwritten an earlier link in place.
+        let is_intact = |path| read_file(path).is_ok_and(|present| present == content);
+        if !is_intact(&template_path) {
+            self.replace_without_sync(template_name, content)?;
+        }
+        delete_file(&temporary_path)?;
+        if fs::hard_link(template_path, &temporary_path).is_err() {
+            self.create_temporary_file("file")?.0.write_all(content)?;
+        }
+        // ext4 writes any new content before this rename is durable.
+        fs::rename(&temporary_path, self.join(name))?;
+        // A rename between two links of one file does nothing.
+        delete_file(&temporary_path)
     }
 
     /// Makes the file `name` hold `content`, or deletes it if that is empty.
@@ -112,6 +142,13 @@ impl Files {
             self.replace_file(name, content)
         }
     }
+}
+
+/// Renames `source` to `destination`. ext4 would start to write the data at once in a rename that replaces another file.
+pub(crate) fn swap_in_file(source: &Path, destination: &Path) -> io::Result<()> {
+    renameat_with(CWD, source, CWD, destination, RenameFlags::EXCHANGE)
+        .or_else(|_| fs::rename(source, destination))?;
+    delete_file(source)
 }
 
 /// Deletes the file at `path`, if there is one.
@@ -145,4 +182,24 @@ pub(crate) fn copy_file(source: &Path, destination: &Path) -> io::Result<File> {
     let mut copy = File::create_new(destination)?;
     copy.set_permissions(source.metadata()?.permissions())?;
     io::copy(&mut source, &mut copy).map(|_| copy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn template_that_was_overwritten_through_a_link_is_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = Files::open(directory.path()).unwrap();
+        files.create_directory(PRIVATE_DIRECTORY).unwrap();
+        let install = || files.replace_with_template("HEAD", "weir/template", b"placeholder");
+        install().and_then(|()| install()).unwrap();
+        fs::write(files.join("HEAD"), "real").unwrap();
+        link_or_copy_file(&files.join("HEAD"), &files.join("saved")).unwrap();
+        install().unwrap();
+        assert_eq!(fs::read(files.join("HEAD")).unwrap(), b"placeholder");
+        assert_eq!(fs::read(files.join("saved")).unwrap(), b"real");
+        assert_eq!(files.join(PRIVATE_DIRECTORY).read_dir().unwrap().count(), 1);
+    }
 }

@@ -334,7 +334,7 @@ fn prune_history(
 }
 
 /// A branch whose name git does not allow gets a detached `HEAD`.
-pub(crate) fn build_head(branch: &str, parent_ids: &[ObjectId]) -> GitHead {
+fn build_head(branch: &str, parent_ids: &[ObjectId]) -> GitHead {
     let branch = if is_valid_ref_name(&format!("{BRANCH_PREFIX}{branch}")) {
         Some(branch)
     } else {

@@ -1,6 +1,7 @@
 //! The order of an update's steps, and which of them run at once (journal/design/git-index.md).
 
 use std::mem::take;
+use std::sync::mpsc;
 
 use parking_lot::Mutex;
 use weir_os::files::sync_directory;
@@ -74,29 +75,35 @@ impl GitDirectory {
             Some((ids, changes)) if ids == [trees.manifest_id, head_id] => changes,
             _ => target.history.diff(trees.manifest_id, head_id)?,
         };
-        let (kept_state, needs_blobs) = (record.index.clone(), take(&mut record.has_lost_pack));
-        let write_objects = || {
+        let (kept_state, needs_blobs) = (&record.index.clone(), take(&mut record.has_lost_pack));
+        // The index needs the trees, and the refs do not need the index.
+        let (sender, receiver) = mpsc::channel();
+        let write_objects_and_refs = || {
+            let sender = sender;
             trees.apply_changes(head_id, changes)?;
             let history = write_history(files, &mut record, target, &old, &mut trees)?;
-            let staged =
-                (has_moved || needs_blobs).then(|| stage_files(target, &kept_state, &mut trees));
-            Ok((history, staged.transpose()?))
-        };
-        let read_base = old_index.map(|old| move || IndexBase::read(files, target, old, changes));
-        let ((history, staged), base) = run_beside(write_objects, read_base)?;
-
-        let finish_pack = trees.objects.detach_pack();
-        let write_refs = || {
+            let staged = (has_moved || needs_blobs)
+                .then(|| stage_files(target, kept_state, &mut trees))
+                .transpose()?;
+            let finish_pack = trees.objects.detach_pack();
+            // The other thread reports its own failure.
+            let _ = sender.send(staged.map(|staged| (staged, trees)));
             record.packs = finish_pack()?;
             let refs = prepare_refs(files, &mut record, target, (old, history), has_moved)?;
             self.publish_refs(record, &refs, &barrier, has_moved)
         };
-        let write_index = base.zip(staged).map(|(base, staged)| {
-            let (state, mut files) = ((staged, &kept_state), files.clone());
+        let write_index = old_index.map(|old| {
+            let mut files = files.clone();
             files.temporary_prefix = "next";
-            move || base.write_index(&files, target, state, trees)
+            move || {
+                let base = IndexBase::read(&files, target, old, changes)?;
+                let write_index =
+                    |(staged, trees)| base.write_index(&files, target, (staged, kept_state), trees);
+                receiver.recv().ok().flatten().map(write_index).transpose()
+            }
         });
-        let ((), index) = run_beside(write_refs, write_index)?;
+        let ((), index) = run_beside(write_objects_and_refs, write_index)?;
+        let index = index.flatten();
         // Reading that index would find nothing.
         if let Some((path, true)) = &index
             && target.position.parents.len() == 1
