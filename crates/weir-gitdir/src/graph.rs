@@ -23,6 +23,8 @@ pub(crate) struct CommitGraph<'a> {
     files: Files,
     /// Most commands read no object.
     database: RefCell<Option<ObjectDatabase>>,
+    /// The trees that have been read. The state of a pending merge takes five comparisons of nearly the same ones.
+    trees: RefCell<HashMap<ObjectId, Vec<u8>>>,
     records: HashMap<ObjectId, &'a CommitRecord>,
     grafts: HashMap<ObjectId, ObjectId>,
 }
@@ -32,6 +34,7 @@ impl<'a> CommitGraph<'a> {
         Self {
             files: files.clone(),
             database: RefCell::default(),
+            trees: RefCell::default(),
             records: record.index_commits(),
             grafts: record.grafts.iter().map(|&ids| ids.into()).collect(),
         }
@@ -45,7 +48,15 @@ impl<'a> CommitGraph<'a> {
 
     /// Returns the object `id`, or its graft.
     fn find_object(&self, id: ObjectId) -> io::Result<Option<(Kind, Vec<u8>)>> {
-        (self.get_database()?).read_object(*self.grafts.get(&id).unwrap_or(&id))
+        if let Some(tree) = self.trees.borrow().get(&id) {
+            charge_memory(tree.len() as u64 * PARSED_BYTE_COST)?;
+            return Ok(Some((Kind::Tree, tree.clone())));
+        }
+        let object = (self.get_database()?).read_object(*self.grafts.get(&id).unwrap_or(&id))?;
+        if let Some((Kind::Tree, tree)) = &object {
+            self.trees.borrow_mut().insert(id, tree.clone());
+        }
+        Ok(object)
     }
 
     /// Returns the commit `id`, if weir wrote it.

@@ -85,6 +85,16 @@ pub(crate) fn find_candidates(
                 .is_ok()
         });
     }
+    // The scan has not asked the mount's server about the files that the merge has added.
+    if tree.state().merge.is_some() {
+        let is_unknown = |file: &&mut Candidate| file.stat.is_some() && file.stored_file.is_none();
+        let unknown_files = Vec::from_iter(candidates.iter_mut().filter(is_unknown));
+        let paths = Vec::from_iter(unknown_files.iter().map(|file| &*file.path));
+        let stats = tree.kind.read_mounted_stats(tree, &paths)?;
+        for (candidate, stat) in unknown_files.into_iter().zip(stats.unwrap_or_default()) {
+            candidate.stored_file = stat.map(|stat| stat.file);
+        }
+    }
     Ok(candidates)
 }
 
@@ -223,10 +233,7 @@ fn list_replaced_ancestors(tree: &OpenTree, scope: &Scope) -> Result<Vec<Candida
         if tree.cache.index().get(path).is_some()
             && cursor.stat(path)?.is_some_and(|stat| stat.is_directory())
         {
-            deletions.push(Candidate {
-                path: path.to_vec(),
-                stat: None,
-            });
+            deletions.push(Candidate::new(path.to_vec(), None));
         }
     }
     Ok(deletions)

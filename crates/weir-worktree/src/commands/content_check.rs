@@ -73,8 +73,10 @@ impl<'a> ContentChecker<'a> {
                     candidates,
                     FILES_PER_THREAD,
                     |cursor, candidate| match candidate.stat {
-                        Some(_) => self.examine_file(cursor, &candidate.path),
-                        None => Ok((None, None)),
+                        Some(_) if !self.is_published(candidate)? => {
+                            self.examine_file(cursor, &candidate.path)
+                        }
+                        _ => Ok((None, None)),
                     },
                 )?;
         let (stats, problems): (Vec<_>, Vec<_>) = results.into_iter().unzip();
@@ -85,6 +87,15 @@ impl<'a> ContentChecker<'a> {
                 .zip(problems),
         )?;
         Ok(stats)
+    }
+
+    /// Whether the store has the content of `candidate`, which has no pages to lose, and its name has no new credential.
+    fn is_published(&self, candidate: &Candidate) -> Result<bool> {
+        let Some(file) = candidate.stored_file else {
+            return Ok(false);
+        };
+        Ok(self.history.repository().contains_artifact(file.content)?
+            && !self.has_credential_in_new_path(&candidate.path)?)
     }
 
     pub(crate) fn check_file(&self, cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<()> {

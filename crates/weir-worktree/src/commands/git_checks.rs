@@ -259,7 +259,7 @@ pub(super) fn check_file_modes(
             .flat_map(|merge| merge.paths.iter().cloned()),
     );
     let mut paths = Vec::new();
-    for Candidate { path, stat } in candidates.iter().chain(&staged_files) {
+    for Candidate { path, stat, .. } in candidates.iter().chain(&staged_files) {
         let was_executable = tree
             .cache
             .index()

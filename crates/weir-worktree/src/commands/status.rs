@@ -208,6 +208,9 @@ fn hash_candidates(tree: &mut OpenTree, candidates: Vec<Candidate>) -> Result<Ve
 
 /// Returns what `candidate` holds, if it has not changed since it was last read or written.
 pub(super) fn get_cached_file_state(tree: &OpenTree, candidate: &Candidate) -> Observation {
+    if let Some(file) = candidate.stored_file {
+        return Some((file, None));
+    }
     let stat = candidate
         .stat
         .filter(|stat| tree.disk.has_reliable_timestamps(stat))?;

@@ -6,6 +6,8 @@ use std::sync::LazyLock;
 use rustix::fs::{FileType, Stat};
 use weir_format::Mode;
 
+use crate::mount::MountedStat;
+
 /// Nanoseconds since the Unix epoch, by the file system's clock.
 pub(crate) type Timestamp = i128;
 
@@ -45,6 +47,25 @@ impl From<Stat> for FileStat {
                 + stat.st_mtime_nsec as Timestamp,
             changed: stat.st_ctime as Timestamp * NANOSECONDS_PER_SECOND
                 + stat.st_ctime_nsec as Timestamp,
+        }
+    }
+}
+
+impl From<MountedStat> for FileStat {
+    fn from(stat: MountedStat) -> Self {
+        let file_type = match stat.file.mode {
+            Mode::Symlink => FileType::Symlink,
+            Mode::File | Mode::Executable => FileType::RegularFile,
+        };
+        Self {
+            size: stat.size,
+            device: stat.device,
+            inode: stat.inode,
+            raw_mode: file_type.as_raw_mode() | u32::from(stat.permissions),
+            is_hard_linked: false,
+            owner_id: stat.user_id,
+            modified: stat.modified.into(),
+            changed: stat.changed.into(),
         }
     }
 }

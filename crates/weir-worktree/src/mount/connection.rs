@@ -14,12 +14,13 @@ use weir_format::path::{is_reserved, to_prefix};
 use weir_os::unix_socket::connect_unix_socket;
 
 use super::protocol::{Channel, ControlReply, ControlRequest, Listing};
+use super::stats::read_stats;
 use super::{CONTROL_SOCKET, MOUNT_DIRECTORY};
 use crate::Result;
 use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::index::Index;
-use crate::scan::{Backlog, ChangeDetector, ChangeLog, ScanResult, Scanner, Scope};
+use crate::scan::{Backlog, Candidate, ChangeDetector, ChangeLog, ScanResult, Scanner, Scope};
 
 pub(super) struct ServerConnection {
     channel: Mutex<Channel>,
@@ -153,12 +154,34 @@ impl ServerConnection {
 /// The server knows every edit, so only those are examined.
 impl ChangeDetector for Arc<ServerConnection> {
     fn scan(&mut self, scanner: Scanner<'_>) -> Result<ScanResult> {
-        scanner.scan(&self.list_dirty_paths(scanner.disk, scanner.index)?)
+        self.scan_scope(scanner, &Scope::all())
     }
 
     fn scan_scope(&mut self, scanner: Scanner<'_>, scope: &Scope) -> Result<ScanResult> {
-        let dirty_paths = self.list_dirty_paths(scanner.disk, scanner.index)?;
-        scanner.scan(&dirty_paths.intersect(scope))
+        let stored_files = self.refresh_dirty_paths(scanner.index, false)?;
+        let dirty_paths = self.list_known_dirty_paths(scanner.disk)?.intersect(scope);
+        // A pending merge leaves thousands of these, and an `lstat` of each would be a request through the mount.
+        let stored_paths: HashSet<&[u8]> = stored_files.iter().map(|(path, _)| &**path).collect();
+        let (replaced_paths, mut other_paths): (Vec<_>, Vec<_>) = (dirty_paths.iterate_roots())
+            .partition(|&path| stored_paths.contains(path) && scanner.index.get(path).is_some());
+        let Some(stats) = read_stats(self, scanner.disk, &replaced_paths)? else {
+            return scanner.scan(&dirty_paths);
+        };
+        let mut candidates = Vec::new();
+        for (path, stat) in replaced_paths.into_iter().zip(stats) {
+            match stat {
+                Some(stat) => candidates.push(Candidate {
+                    path: path.to_vec(),
+                    stat: Some(stat.into()),
+                    stored_file: Some(stat.file),
+                }),
+                None => other_paths.push(path),
+            }
+        }
+        let mut result = scanner.scan(&other_paths.into_iter().map(<[u8]>::to_vec).collect())?;
+        result.candidates.extend(candidates);
+        (result.candidates).sort_by(|left, right| left.path.cmp(&right.path));
+        Ok(result)
     }
 
     fn mark_dirty(&mut self, path: &[u8]) {

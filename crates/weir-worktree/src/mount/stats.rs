@@ -39,6 +39,9 @@ pub(super) fn read_stats(
     if connection.version == 0 {
         return Ok(None);
     }
+    if paths.is_empty() {
+        return Ok(Some(Vec::new()));
+    }
     let request = paths.iter().map(|path| Bytes::copy_from_slice(path));
     let stats: Vec<Option<StoredStat>> =
         connection.send_request(&ControlRequest::ReadStats(request.collect()))?;

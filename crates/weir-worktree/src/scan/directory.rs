@@ -133,10 +133,10 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
         if stat.is_some_and(|stat| stat.is_directory()) {
             self.examine_subdirectory(&path)?;
         }
-        self.result.candidates.push(Candidate {
+        self.result.candidates.push(Candidate::new(
             path,
-            stat: stat.filter(|stat| stat.get_mode().is_some()),
-        });
+            stat.filter(|stat| stat.get_mode().is_some()),
+        ));
         Ok(())
     }
 
@@ -208,10 +208,9 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
         if stat.get_mode().is_some()
             && (file_type != FileType::Unknown || !self.check_is_ignored(&path, false)?)
         {
-            self.result.candidates.push(Candidate {
-                path,
-                stat: Some(stat),
-            });
+            self.result
+                .candidates
+                .push(Candidate::new(path, Some(stat)));
         }
         Ok(())
     }

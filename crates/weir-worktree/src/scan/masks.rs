@@ -20,7 +20,7 @@ pub(crate) fn list_masked_paths(
     let mut cursor = scanner.disk.create_cursor();
     let mut masked_paths = BTreeSet::new();
     let mut examined_directories = HashSet::new();
-    for Candidate { path, stat } in candidates {
+    for Candidate { path, stat, .. } in candidates {
         if stat.is_some_and(|stat| stat.size > 0) {
             continue;
         }

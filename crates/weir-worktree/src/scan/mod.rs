@@ -20,6 +20,7 @@ pub(crate) mod watcher;
 
 use std::collections::BTreeMap;
 
+use weir_format::FileState;
 use weir_format::path::{split_path, to_path, to_prefix};
 use weir_os::threads::map_parallel;
 
@@ -50,16 +51,23 @@ pub(crate) struct Candidate {
     pub path: Vec<u8>,
     /// `None` if there is no regular file or symlink at `path`.
     pub stat: Option<FileStat>,
+    /// The file, if a mount's server is known to serve it from the store, so that it need not be read.
+    pub stored_file: Option<FileState>,
 }
 
 impl Candidate {
+    pub(crate) fn new(path: Vec<u8>, stat: Option<FileStat>) -> Self {
+        Self {
+            path,
+            stat,
+            stored_file: None,
+        }
+    }
+
     /// Returns the regular file or symlink at `path`, if there is one.
     pub(crate) fn find_file(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<Self>> {
         let stat = cursor.stat(path)?.filter(|stat| stat.get_mode().is_some());
-        Ok(stat.map(|stat| Self {
-            path: path.to_vec(),
-            stat: Some(stat),
-        }))
+        Ok(stat.map(|stat| Self::new(path.to_vec(), Some(stat))))
     }
 }
 

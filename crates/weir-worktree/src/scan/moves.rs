@@ -41,7 +41,7 @@ pub(crate) fn find_ignored_moves(
     // The ends of the deleted paths, by the name of the directory that precedes them.
     let mut suffixes_by_name: BTreeMap<&[u8], BTreeSet<&[u8]>> = BTreeMap::new();
     let mut scope = Scope::default();
-    for Candidate { path, stat } in candidates {
+    for Candidate { path, stat, .. } in candidates {
         if let Some(new_directory) = index.find_untracked_ancestor(path) {
             scope.insert(new_directory);
         }
@@ -97,9 +97,9 @@ pub(crate) fn find_ignored_moves(
             let has_moved_alone = deleted.is_any_ignored && stat.is_some_and(|stat| stat.size > 0);
             if deleted.contents.contains(&file.content) && (has_moved_directory || has_moved_alone)
             {
-                moves.unchanged_files.push(Candidate { path, stat });
+                moves.unchanged_files.push(Candidate::new(path, stat));
             } else if has_moved_directory {
-                moves.edited_files.push(Candidate { path, stat });
+                moves.edited_files.push(Candidate::new(path, stat));
             }
         }
     }
