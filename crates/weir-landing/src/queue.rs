@@ -1,40 +1,34 @@
 //! The pipeline of one branch: tasks wait for the sequencer, and its steps for visibility and then for their commit.
 
+mod answers;
+mod slow_jobs;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use weir_format::{Id, LandingNumber, Reference, escape_path};
+use weir_format::{Id, LandingNumber, Reference};
 use weir_protocol::{
-    BranchRecord, BranchState, Controls, LandingKind, LandingOutcome, LandingRequest, PauseRequest,
-    Policy, RefusalReason, SyncError, TipPosition,
+    BranchRecord, BranchState, Controls, LandingKind, LandingRequest, PauseRequest, Policy,
+    RefusalReason, SyncError, TipPosition,
 };
 use weir_store::{Presence, StoreError};
 
-use crate::batch::{AdoptedHead, Batch, Decision, Step, Task};
+use self::slow_jobs::MAX_SLOW_JOB_COUNT;
+use crate::batch::{AdoptedHead, Batch, Step, Task};
 use crate::closing::{LandedSource, RecoveredFork};
-use crate::error::{LandingError, make_storage_error};
+use crate::error::LandingError;
 use crate::job::{JobContext, QueueOutput};
 use crate::landing::{Landing, Requester, SlowWork};
 use crate::ledger::Inclusion;
 use crate::sequencer::Sequencer;
 use crate::view::ProposalView;
 use crate::writer::Writer;
-use crate::{Answer, Host, Job, LedgerHeads};
+use crate::{Host, Job, LedgerHeads};
 
 /// The most tasks in one job of the sequencer. Its first landing waits for its last.
 const MAX_BATCH_TASK_COUNT: usize = 128;
 /// The uncommitted steps at which the sequencer pauses.
 const MAX_STEP_COUNT: usize = 4096;
-/// The most concurrent jobs of one branch for slow work. Searches and large merges, which may take seconds, get
-/// only half of them.
-const MAX_SLOW_JOB_COUNT: usize = 32;
-/// The jobs that those get while small merges wait.
-const RESERVED_LONG_JOB_COUNT: usize = 2;
-
-/// Queued small merges share this many jobs, since each job costs two thread switches and threads contend for locks.
-const SHARED_JOB_COUNT: usize = 4;
-/// The most small merges in one job. Its first landing waits for its last.
-const MAX_JOB_LANDING_COUNT: usize = 16;
 
 /// How far the leader is in landing the heads that the branch had when it became protected.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -390,17 +384,6 @@ impl Queue {
         }
     }
 
-    fn add_slow_landing(&mut self, landing: Box<Landing>, work: SlowWork) {
-        if !landing.is_long_work(&work) {
-            self.slow_landings.push_back((landing, work));
-        } else if landing.preparation_count > 0 {
-            // It has reserved paths, for which small landings may be waiting.
-            self.long_landings.push_front((landing, work));
-        } else {
-            self.long_landings.push_back((landing, work));
-        }
-    }
-
     fn get_committed_state(&self) -> BranchState {
         self.record
             .as_ref()
@@ -471,55 +454,6 @@ impl Queue {
         }));
     }
 
-    fn start_slow_jobs(&mut self, host: &mut dyn Host) -> Result<(), StoreError> {
-        let max_long_job_count = match self.slow_landings.is_empty() {
-            true => MAX_SLOW_JOB_COUNT / 2,
-            false => RESERVED_LONG_JOB_COUNT,
-        };
-        let mut index = 0;
-        while self.long_job_count < max_long_job_count
-            && self.slow_job_count < MAX_SLOW_JOB_COUNT
-            && let Some((_, work)) = self.long_landings.get(index)
-        {
-            if let SlowWork::Search { tip } = work
-                && !host.is_visible(*tip)?
-            {
-                index += 1;
-                continue;
-            }
-            let landing = self.long_landings.remove(index);
-            self.start_slow_job(Vec::from_iter(landing), true, host);
-        }
-        let job_size =
-            (self.slow_landings.len().div_ceil(SHARED_JOB_COUNT)).min(MAX_JOB_LANDING_COUNT);
-        while self.slow_job_count < MAX_SLOW_JOB_COUNT && !self.slow_landings.is_empty() {
-            let landing_count = job_size.min(self.slow_landings.len());
-            let landings = self.slow_landings.drain(..landing_count).collect();
-            self.start_slow_job(landings, false, host);
-        }
-        Ok(())
-    }
-
-    fn start_slow_job(
-        &mut self,
-        landings: Vec<(Box<Landing>, SlowWork)>,
-        was_long: bool,
-        host: &mut dyn Host,
-    ) {
-        let (context, view) = (self.context.clone(), self.view.clone());
-        self.slow_job_count += 1;
-        self.long_job_count += usize::from(was_long);
-        self.running_landing_count += landings.len();
-        host.run_job(Job::for_queue(&self.branch, move || {
-            let prepare_landing = |(mut landing, work): (Box<Landing>, SlowWork)| {
-                let unfinished_work = landing.prepare(&context, view.clone(), work);
-                (landing, unfinished_work)
-            };
-            let landings = landings.into_iter().map(prepare_landing).collect();
-            QueueOutput::Prepared { landings, was_long }
-        }));
-    }
-
     fn propose_steps(
         &mut self,
         first_unrecorded_number: Option<LandingNumber>,
@@ -555,118 +489,6 @@ impl Queue {
         Ok(())
     }
 
-    /// Sends the answers that no uncommitted proposal precedes.
-    fn send_answers(&mut self, records: &BTreeMap<String, BranchRecord>, host: &mut dyn Host) {
-        while let Some((Step::Answer(requester, mut result), _)) = self
-            .proposed_steps
-            .pop_front_if(|(step, _)| matches!(step, Step::Answer(..)))
-        {
-            let Ok(Decision::Landed {
-                source,
-                id,
-                already_landed,
-                merged_ids,
-                included_ids,
-            }) = &mut result
-            else {
-                self.send_answer(requester, self.make_answer(result), host);
-                continue;
-            };
-            self.merged_ids.append(merged_ids);
-            let (landing_id, included_ids) = (*id, std::mem::take(included_ids));
-            let source = source.take().expect("the sequencer has set it");
-            let source_record = records.get(&source.branch);
-            let former_tip = source_record.and_then(|record| record.former_tip.as_deref());
-            // A former tip may have first landed while its branch was protected.
-            let stays_open = source.branch == self.branch
-                || *already_landed && former_tip == Some(&source.id)
-                || source_record.is_some_and(BranchRecord::is_protected);
-            // Until a source with a child is closed, its branch's name may mean that child although it is abandoned.
-            // A later leader closes no source on a branch that was ever protected.
-            let awaits_closing =
-                *already_landed || !stays_open && (source.has_child || source_record.is_some());
-            let answer = match (requester, self.make_answer(result)) {
-                (Requester::Client(ticket), Ok(Answer::Landing(outcome))) if awaits_closing => {
-                    Some((ticket, outcome))
-                }
-                (_, answer) => {
-                    self.send_answer(requester, answer, host);
-                    None
-                }
-            };
-            self.landed_sources.push(LandedSource {
-                id: source.id,
-                landing_id,
-                stays_open,
-                included_ids,
-                answer,
-            });
-        }
-    }
-
-    fn make_answer(&self, result: Result<Decision, LandingError>) -> Result<Answer, SyncError> {
-        let get_record = || self.record.clone().expect("a tip has committed");
-        let outcome = match result {
-            Ok(Decision::ProtectionSet) => return Ok(Answer::Protection(self.record.clone())),
-            Ok(Decision::Landed {
-                id, already_landed, ..
-            }) => LandingOutcome::Landed {
-                id,
-                already_landed,
-                record: get_record(),
-                stored_by: Vec::new(),
-            },
-            Ok(Decision::Conflicted(conflicts)) => LandingOutcome::Conflicted {
-                conflicts,
-                record: get_record(),
-            },
-            Ok(Decision::ConflictedWithHead(head, conflicts)) => {
-                LandingOutcome::from_head_conflict(head, &conflicts)
-            }
-            Err(LandingError::Refused(reason, message)) => {
-                LandingOutcome::Refused { reason, message }
-            }
-            Err(LandingError::Unreadable(error)) => return Err(make_storage_error(error)),
-        };
-        Ok(Answer::Landing(outcome))
-    }
-
-    fn send_answer(
-        &mut self,
-        requester: Requester,
-        answer: Result<Answer, SyncError>,
-        host: &mut dyn Host,
-    ) {
-        let source = match requester {
-            Requester::Client(ticket) => return host.answer(ticket, answer),
-            Requester::Adoption(source, _) | Requester::Recovery(source) => source,
-        };
-        let failure = describe_failure(&answer);
-        if matches!(requester, Requester::Recovery(_)) {
-            self.recovered_forks.push(RecoveredFork {
-                id: source,
-                is_landed: failure.is_none(),
-            });
-        }
-        if let Some(cause) = failure {
-            host.log_warning(format!(
-                "the head {source} of {} was not landed: {cause}",
-                self.branch
-            ));
-            self.fork_causes.insert(source, cause);
-        }
-        if let (
-            Requester::Adoption(..),
-            Adoption::Landing {
-                head_count,
-                has_failed,
-            },
-        ) = (requester, self.adoption)
-        {
-            self.update_adoption(head_count - 1, has_failed || answer.is_err());
-        }
-    }
-
     fn update_adoption(&mut self, head_count: usize, has_failed: bool) {
         self.adoption = if head_count > 0 {
             Adoption::Landing {
@@ -679,19 +501,5 @@ impl Queue {
             self.tasks.push_back(Task::EndAdoption);
             Adoption::Changing
         };
-    }
-}
-
-/// Says why a source was not landed, unless it was.
-fn describe_failure(answer: &Result<Answer, SyncError>) -> Option<String> {
-    match answer {
-        Ok(Answer::Landing(LandingOutcome::Conflicted { conflicts, .. })) => Some(format!(
-            "it conflicts with the tip in {} path(s), such as {}",
-            conflicts.len(),
-            escape_path(&conflicts[0].path)
-        )),
-        Ok(Answer::Landing(LandingOutcome::Refused { message, .. })) => Some(message.clone()),
-        Ok(_) => None,
-        Err(error) => Some(error.to_string()),
     }
 }

@@ -8,12 +8,14 @@ mod feed;
 mod fetch;
 mod frame_loss;
 mod identities;
+mod messaging;
 mod metadata;
 mod outbox;
 mod own_commits;
 mod pulls;
 mod pushes_in_flight;
 mod relay;
+mod requests;
 mod scope;
 mod stalls;
 mod tag_pages;
@@ -21,8 +23,7 @@ mod withheld;
 
 use std::time::Duration;
 
-use weir_format::{Origin, Reference};
-use weir_protocol::BranchMessage;
+use weir_format::Reference;
 use weir_store::{Store, StoreError, StoreWriter};
 
 pub use self::failover::load_membership;
@@ -31,14 +32,14 @@ pub(crate) use self::outbox::AuditPage;
 pub(crate) use self::outbox::BlockedWrites;
 pub use self::own_commits::{list_inherited_commits, list_unresolvable_commits};
 pub use self::scope::EpochBoundary;
-use self::scope::{Lookup, ScopeOutput};
+use self::scope::ScopeOutput;
 use crate::job::Output;
-use crate::replica::{Event, Replica, Role};
+use crate::replica::{Event, Replica};
 use crate::replication::Replication;
-use crate::tips::{RecordStage, show_hidden_tags};
+use crate::tips::RecordStage;
 use crate::{
-    Action, ConnectionId, ErrorCode, Identity, Input, LeafOptions, Message, NodeState, Request,
-    Response, SharedState, StateMachine, Status, SyncError, Time,
+    Action, Identity, Input, LeafOptions, Message, NodeState, Response, SharedState, StateMachine,
+    Status, SyncError, Time,
 };
 
 /// The state machine of a leaf.
@@ -210,306 +211,6 @@ impl Leaf {
         }
     }
 
-    fn handle_closed(&mut self, id: ConnectionId, reason: &SyncError) {
-        self.branches.remove_connection(id);
-        if self.identities.find_owner(id).is_some() {
-            return (self.identities).handle_closed(
-                &mut self.replica,
-                &mut self.branches,
-                id,
-                reason,
-            );
-        }
-        if self.hubs.get_connections().contains(&Some(id)) {
-            self.reset_hub_requests();
-        }
-        if self.hubs.handle_closed(&mut self.replica, id, reason) {
-            self.fail_hub_requests(reason);
-        }
-        self.relay.handle_closed(&mut self.replica, id, reason);
-    }
-
-    fn handle_message(&mut self, id: ConnectionId, message: Message) {
-        let Some(connection) = self.replica.connections.get_mut(&id) else {
-            return;
-        };
-        let is_upstream = connection.role == Role::Upstream;
-        connection.record_answer(&message);
-        let message = match (connection.identity, message) {
-            (Identity::LEAF, message) if !is_upstream || self.relay.has_connection(id) => {
-                Some(message)
-            }
-            (
-                Identity::LEAF,
-                Message::Absent {
-                    request_id,
-                    references,
-                },
-            ) if self
-                .withheld
-                .handle_absent(&self.replica, request_id, &references) =>
-            {
-                None
-            }
-            (Identity::LEAF, message) => {
-                if matches!(message, Message::Absent { .. }) {
-                    self.update_outbox_epoch();
-                }
-                (self.outbox).handle_message(&mut self.replica, &mut self.hubs, id, message)
-            }
-            (identity, message) => {
-                (self.identities).handle_message(&mut self.replica, identity, id, message)
-            }
-        };
-        let Some(message) = message else {
-            return;
-        };
-        match message {
-            Message::Hello(hello) => {
-                if let Err(error) =
-                    self.relay
-                        .accept_client(&mut self.replica, id, hello, &self.token)
-                {
-                    self.replica.refuse(id, error);
-                }
-            }
-            Message::Welcome(welcome) => {
-                if self.replica.accept_welcome(id, Role::Upstream, &welcome) {
-                    self.set_upstream_state(id, welcome.state, welcome.is_lagging);
-                }
-            }
-            Message::Fetch {
-                request_id,
-                references,
-            } => crate::replication::serve_fetch(
-                &mut self.replica,
-                id,
-                request_id,
-                references,
-                crate::replication::Attribution::None,
-            ),
-
-            _ if !is_upstream => self.replica.refuse_message(id),
-            Message::Progress(progress) => {
-                self.set_upstream_state(id, progress.state, progress.is_lagging)
-            }
-            _ if self.relay.has_connection(id) => self.replica.refuse_message(id),
-            Message::Position {
-                request_id: fetch::POSITION_REQUEST_ID,
-                vector,
-            } => self.overdue.handle_position(vector),
-            Message::Position {
-                request_id: stalls::FEED_CHECK_REQUEST_ID,
-                vector,
-            } => self.feed_monitor.handle_position(&self.replica, vector),
-            Message::Position { request_id, vector } => {
-                self.pulls.handle_position(request_id, vector)
-            }
-            Message::Listing {
-                request_id,
-                listing,
-            } => {
-                if let Some(scope) = &mut self.scope {
-                    scope.handle_listing(&mut self.replica, request_id, listing);
-                }
-            }
-            Message::Branch(BranchMessage::Rejected {
-                request_id: failover::MAJORITY_CHECK_REQUEST_ID,
-                error,
-            }) if error.code == ErrorCode::Unavailable => self.hubs.record_minority(id),
-            Message::Branch(message) if !self.epoch_limit.admit_message(&message) => {}
-            Message::Branch(message) => {
-                let is_followed = |branch: &str| {
-                    self.scope
-                        .as_ref()
-                        .is_none_or(|scope| scope.is_followed(branch))
-                };
-                self.branches
-                    .handle_message(&mut self.replica, id, message, is_followed);
-            }
-            Message::HubChanges(changes) => self.hubs.apply_hub_changes(&mut self.replica, changes),
-            _ => self.replica.refuse_message(id),
-        }
-    }
-
-    fn set_upstream_state(&mut self, id: ConnectionId, state: NodeState, is_lagging: bool) {
-        self.hubs.set_state(id, state, is_lagging);
-        self.relay.set_state(id, state, self.replica.now);
-    }
-
-    fn handle_request(&mut self, request_id: u64, identity: Identity, request: Request) {
-        if let Some(scope) = &mut self.scope {
-            scope.record_request(self.replica.now);
-        }
-        match (request, &mut self.scope) {
-            (Request::AsIdentity { identity, request }, _) => {
-                match self.identities.record_use(self.replica.now, identity) {
-                    Ok(()) => self.handle_request(request_id, identity, *request),
-                    Err(error) => self.replica.reply(request_id, Err(error)),
-                }
-            }
-            (Request::AddIdentity { token }, _) => {
-                self.outbox.begin_tracking(&self.replica);
-                let identity = self.identities.add(&mut self.replica, token);
-                let result = identity
-                    .map(Response::Identity)
-                    .ok_or_else(|| self.get_write_error());
-                self.replica.reply(request_id, result)
-            }
-            (Request::RemoveIdentity { identity }, _) => {
-                match (self.identities).remove(&mut self.replica, &mut self.branches, identity) {
-                    Ok(()) => self.replica.request_flush(request_id),
-                    Err(error) => self.replica.reply(request_id, Err(error)),
-                }
-            }
-            (Request::ReplaceToken { token }, _) if identity != Identity::LEAF => {
-                (self.identities).replace_token(
-                    &mut self.replica,
-                    &mut self.branches,
-                    identity,
-                    token,
-                );
-                self.replica.reply(request_id, Ok(Response::Done))
-            }
-            (Request::Connect, _) if identity != Identity::LEAF => {
-                (self.identities).connect(&mut self.replica, identity, request_id)
-            }
-            (Request::WaitUntilPublished { id }, _) => {
-                self.withheld.add_waiter(request_id, identity, id)
-            }
-            (Request::Write { records }, _) => {
-                let manifest_ids = self.use_outbox(identity, |outbox, replica, is_hub_serving| {
-                    outbox.write(replica, request_id, records, is_hub_serving)
-                });
-                if let Some(scope) = &mut self.scope {
-                    scope.record_write(manifest_ids.unwrap_or_default());
-                }
-            }
-            (Request::WaitUntilAcknowledged, _) => {
-                self.use_outbox(identity, |outbox, replica, _| {
-                    outbox.add_waiter(replica, request_id, None)
-                });
-            }
-            (Request::WaitUntilManifestAcknowledged { id }, _) => {
-                self.use_outbox(identity, |outbox, replica, _| {
-                    outbox.add_waiter(replica, request_id, Some(id))
-                });
-            }
-            (Request::ListUnresolvableCommits, _) => {
-                self.use_outbox(identity, |outbox, replica, _| {
-                    replica.reply(
-                        request_id,
-                        Ok(Response::Commits(outbox.list_abandoned_commits())),
-                    )
-                });
-            }
-            (Request::ListUnacknowledgedCommits, _) => {
-                self.use_outbox(identity, |outbox, replica, _| {
-                    let ids = outbox.list_unacknowledged_commits(&replica.store);
-                    replica.reply(request_id, Ok(Response::Commits(ids)))
-                });
-            }
-            (Request::ListUnacknowledgedWrites, _) => {
-                self.use_outbox(identity, |outbox, replica, _| {
-                    replica.reply(
-                        request_id,
-                        Ok(Response::Writes(outbox.list_unacknowledged())),
-                    )
-                });
-            }
-            (Request::InheritWrite { identity, records }, _) => {
-                let sender = self.replica.name.clone();
-                match self.replica.append(identity.get_origin(), records, sender) {
-                    Ok(_) => self.replica.request_flush(request_id),
-                    Err(error) => self.replica.reply(request_id, Err(error)),
-                }
-            }
-            (Request::InheritContents { records }, _) => {
-                let result = self.replica.append(Origin::LOCAL, records, "".into());
-                self.replica
-                    .reply(request_id, result.map(|_| Response::Done))
-            }
-            (Request::InheritCommits { ids }, _) => {
-                if own_commits::save_inherited_commits(&mut self.replica, &ids) {
-                    self.replica.request_flush(request_id)
-                } else {
-                    self.replica.reply(request_id, Err(self.get_write_error()))
-                }
-            }
-            (Request::ShowHiddenTags, _) => match show_hidden_tags(&mut self.replica) {
-                Ok(()) => self.replica.request_flush(request_id),
-                Err(error) => self.replica.reply(request_id, Err(error)),
-            },
-            (Request::Pull, None) => self.pulls.begin(request_id),
-            (Request::Pull, Some(scope)) => scope.begin_pull(&mut self.replica, request_id),
-            (Request::WaitUntilVisible { id }, scope) => {
-                if self.replica.wait_until_visible(request_id, id) {
-                    match scope {
-                        Some(scope) => scope.fetch_manifest(self.replica.now, id),
-                        None => self.overdue.add_awaited(self.replica.now, id),
-                    }
-                }
-            }
-            (Request::WidenScope { scope: addition }, Some(scope)) => {
-                scope.widen(&mut self.replica, request_id, addition)
-            }
-            (Request::WidenScope { .. } | Request::Flush, _) => {
-                self.replica.request_flush(request_id)
-            }
-            (Request::Branch(request), _) => {
-                self.branches.begin_request(request_id, identity, request)
-            }
-            (Request::FetchBranch { branch }, Some(scope))
-                if !scope.follows_tip(self.branches.tips(), &branch)
-                    && weir_protocol::Companion::parse_record_name(&branch).is_none() =>
-            {
-                scope.begin_lookup(request_id, Lookup::Branch(branch))
-            }
-            (Request::FetchBranch { branch }, _) => {
-                self.branches.reply_when_newest_shown(request_id, &branch)
-            }
-            (Request::ListBranchRecords { branch }, _) => {
-                let mut records = match branch {
-                    Some(branch) => {
-                        Vec::from_iter(self.branches.tips().get_newest(&branch).cloned())
-                    }
-                    None => {
-                        let mut records = self.branches.tips().list_newest();
-                        records.retain(|record| !record.is_companion());
-                        records
-                    }
-                };
-                records.retain(|record| record.get_ledger_head().is_none());
-                self.replica
-                    .reply(request_id, Ok(Response::BranchRecords(records)));
-            }
-            (Request::FindMergeBases { heads }, Some(scope)) => {
-                scope.begin_lookup(request_id, Lookup::MergeBases(heads))
-            }
-            (
-                Request::Push { .. }
-                | Request::Connect
-                | Request::ReplaceToken { .. }
-                | Request::SendDeferredLandings { .. }
-                | Request::ReceiveDeferredLandings
-                | Request::FindMergeBases { .. },
-                _,
-            ) => {
-                let error = SyncError::new(
-                    ErrorCode::InvalidInput,
-                    "this leaf does not take the request",
-                );
-                self.replica.reply(request_id, Err(error));
-            }
-        }
-    }
-
-    /// Returns why a value of the metadata could not be staged.
-    fn get_write_error(&self) -> SyncError {
-        let error = self.replica.storage.get_fault_error();
-        error.unwrap_or_else(|| StoreError::DiskFull.into())
-    }
-
     /// Starts again, at the next hub, everything that the previous one had not finished.
     fn reset_hub_requests(&mut self) {
         self.outbox.reset_hub(&self.replica);
@@ -644,62 +345,6 @@ impl Leaf {
             .answer_waiters(&mut self.replica, connection, self.hubs.is_cut_off());
     }
 
-    /// Chooses the hub, and takes the feed from the relay if that is usable, or else from the hub.
-    fn update_connections(&mut self) {
-        let is_stalled = self.check_stall();
-        let usage = failover::HubUsage {
-            is_stalled,
-            outbox: &self.outbox,
-            monitored_connection: self.feed.get_small_connection(),
-            is_awaited: self.is_feed_awaited(),
-            oldest_pull_time: self.pulls.get_oldest_send_time(),
-            lacks_majority: self
-                .branches
-                .is_hub_suspect(self.replica.now, Identity::LEAF),
-        };
-        if self.hubs.update(&mut self.replica, &usage) {
-            if let [Some(id), _] = self.hubs.get_connections() {
-                self.replication
-                    .restart_missing_fetches(&mut self.replica, id);
-            }
-            self.reset_hub_requests();
-        }
-        if self.is_feed_awaited() {
-            self.hubs.check_majority(&mut self.replica);
-        }
-        (self.replica.shared).set_hub_stale(self.hubs.may_be_stale());
-        self.relay
-            .update(&mut self.replica, self.feed.get_small_connection());
-        let connections = self
-            .relay
-            .get_feed_connections()
-            .unwrap_or_else(|| self.hubs.get_connections());
-        self.feed.set_connections(&mut self.replica, connections);
-        let is_feed_awaited = self.is_feed_awaited();
-        let is_active = is_feed_awaited || self.outbox.count_unacknowledged() > 0;
-        self.feed.set_active(&mut self.replica, is_active);
-        self.feed.update_pace(&mut self.replica, is_feed_awaited);
-    }
-
-    /// Leaves a relay that withholds data, and returns whether the hub does.
-    fn check_stall(&mut self) -> bool {
-        let [hub_connection, _] = self.hubs.get_connections();
-        if let Some(scope) = &self.scope {
-            return self
-                .query_monitor
-                .update(&self.replica, hub_connection, scope.is_busy());
-        }
-        let connections @ [feed_connection, _] = self.feed.get_connections();
-        let readable_connection = self.hubs.get_readable_connection(&self.replica);
-        let is_stalled =
-            self.feed_monitor
-                .update(&mut self.replica, connections, readable_connection);
-        if is_stalled && let Some(id) = feed_connection {
-            self.relay.handle_stall(&mut self.replica, id);
-        }
-        is_stalled && feed_connection == hub_connection
-    }
-
     /// Whether a request or a relayed leaf may be waiting for the feed.
     fn is_feed_awaited(&self) -> bool {
         !self.pulls.is_empty()
@@ -729,13 +374,6 @@ impl Leaf {
             "the tip {tip:.12} of {branch} is deferred, and no hub has supplied {absent}; \
              if every copy of a file is destroyed, `weir blob put FILE` in any leaf repairs it"
         ))
-    }
-
-    fn has_live_feed(&self) -> bool {
-        self.feed.get_small_connection().is_some_and(|id| {
-            self.replica.is_responsive(id)
-                && (self.relay.has_connection(id) || self.hubs.is_serving())
-        })
     }
 }
 
