@@ -19,7 +19,7 @@ new connection. Those were at first in memory only, and a tester (a model) made 
 **Cost.** A deferred write to a protected branch waits for one more round trip and fsync. Each hub stores its entries, follows the timeline while one is pending, and sends the leader a request.
 The wire protocol has a new message. Speed was not measured.
 
-**Tests.** In `crates/weir/tests/e2e/http/landings.rs`: `a_deferred_write_lands_after_its_hub_is_removed`, `a_deferred_write_lands_after_each_hub_in_turn_has_lost_its_disk` and
+**Tests.** In `crates/weir/tests/e2e/http/deferred_landings.rs`: `a_deferred_write_lands_after_its_hub_is_removed`, `a_deferred_write_lands_after_each_hub_in_turn_has_lost_its_disk` and
 `a_hub_that_was_down_does_not_land_a_deferred_write_that_was_refused`.
 
 The same tester found that a page with a parent but not its refused child landed the parent alone. The child is now looked up in the store

@@ -17,4 +17,4 @@ The second still skipped a write that a later push repeated beside its child, as
 
 **Cost.** A chain of separate deferred writes takes one landing each. It was not measured.
 
-**Test.** `a_deferred_write_lands_although_a_later_child_conflicts`, in crates/weir/tests/e2e/http/landings.rs. It timed out without the fix.
+**Test.** `a_deferred_write_lands_although_a_later_child_conflicts`, in crates/weir/tests/e2e/http/deferred_landings.rs. It timed out without the fix.

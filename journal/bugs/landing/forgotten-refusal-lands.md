@@ -10,4 +10,4 @@
 
 **Cost.** While a member is down, refusals grow without a limit: 64 bytes each on disk and on every new peer connection, and two to four times that in memory.
 
-**Test:** `http::landings::refusals_are_kept_until_a_hub_that_was_down_has_them`.
+**Test:** `http::deferred_landings::refusals_are_kept_until_a_hub_that_was_down_has_them`.

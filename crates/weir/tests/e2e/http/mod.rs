@@ -4,6 +4,7 @@ mod access;
 mod client;
 mod credentials;
 mod cursors;
+mod deferred_landings;
 mod deletions;
 pub mod events;
 mod invalid_files;
