@@ -217,7 +217,11 @@ impl ClusterStatus {
                 .unwrap_or_default();
             let release = hub
                 .release
-                .map(|release| format!("  weir {release}"))
+                .map(|release| match release {
+                    // No hub before 0.6.0 reports its release.
+                    Release::PREVIOUS => format!("  weir {release} or earlier"),
+                    _ => format!("  weir {release}"),
+                })
                 .unwrap_or_default();
             let detail = hub
                 .detail

@@ -353,7 +353,7 @@ impl Resolver<'_> {
         {
             "only a daemon asks a hub about a branch outside this leaf's scope: run `weir daemon start`"
         } else if leaf.connectivity != Connectivity::Daemon {
-            "no daemon is running, so run `weir pull` first; `weir leaves` lists the branches"
+            "no daemon is running, so run `weir pull` first; `weir heads` lists the branches"
         } else {
             return error;
         };

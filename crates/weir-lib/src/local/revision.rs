@@ -234,7 +234,7 @@ fn create_unknown_prefix_error(prefix: &str) -> ApiError {
 fn create_unknown_revision_error(revision: &str) -> ApiError {
     ApiError::new(ErrorCode::NotFound, format!("no branch, tag or manifest matches {revision:?}")).with_hint(
         format!(
-            "run `weir leaves` to list the branches; an id prefix needs {MIN_ID_PREFIX_LENGTH} or more digits"
+            "run `weir heads` to list the branches; an id prefix needs {MIN_ID_PREFIX_LENGTH} or more digits"
         ),
     )
 }

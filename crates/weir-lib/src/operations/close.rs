@@ -240,7 +240,7 @@ fn close_head(
         return Err(ApiError::new(ErrorCode::InvalidState, message)
             .with_hint("to undo its changes, run `weir revert`"));
     }
-    let hint = format!("run `weir leaves --open --branch {branch}`, and pass the id of a head");
+    let hint = format!("run `weir heads --open --branch {branch}`, and pass the id of a head");
     if let Some(head_count) = revision.head_count {
         let message = format!("{branch} has {head_count} open heads");
         return Err(ApiError::new(ErrorCode::AmbiguousRevision, message).with_hint(hint));
