@@ -325,8 +325,9 @@ fn hash_content(bytes: &[u8]) -> Result<Reference> {
     }
 }
 
+/// A sink that keeps its records in memory.
 #[derive(Default)]
-struct RecordBuffer(Mutex<Vec<Record>>);
+pub(super) struct RecordBuffer(pub(super) Mutex<Vec<Record>>);
 
 impl RecordSink for RecordBuffer {
     fn write_record(&self, record: Record) -> Result<()> {

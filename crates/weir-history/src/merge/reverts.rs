@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use weir_format::{Artifact, Id, Manifest, ManifestHeader, Record, Reference};
 
+use super::content::RecordBuffer;
 use super::{Conflict, PickDirection, TreeMerge};
 use crate::{Change, GraphNode, History, RecordSink, Repository, Result};
 
@@ -95,19 +96,5 @@ impl Repository for UnstoredManifests {
             return Ok(Some(node.clone()));
         }
         self.history.repository().get_graph_node(id)
-    }
-}
-
-#[derive(Default)]
-struct RecordBuffer(Mutex<Vec<Record>>);
-
-impl RecordSink for RecordBuffer {
-    fn write_record(&self, record: Record) -> Result<()> {
-        self.0.lock().push(record);
-        Ok(())
-    }
-
-    fn flush(&self) -> Result<()> {
-        Ok(())
     }
 }

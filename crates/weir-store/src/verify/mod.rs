@@ -140,32 +140,6 @@ impl VerifiedRecords {
         }
     }
 
-    /// Removes the manifests, and returns each by itself, in order.
-    pub fn take_manifests(&mut self) -> Vec<Self> {
-        let records = self
-            .records
-            .iter()
-            .filter(|record| record.kind == Kind::Manifest);
-        let artifacts = self
-            .artifacts
-            .iter()
-            .filter(|artifact| matches!(artifact, Artifact::Manifest(_)));
-        let parts = records
-            .zip(artifacts)
-            .map(|(record, artifact)| {
-                assert_eq!(record.reference(), artifact.reference());
-                Self {
-                    body: encode_records([record]),
-                    records: vec![record.clone()],
-                    artifacts: vec![artifact.clone()],
-                    ..Self::default()
-                }
-            })
-            .collect();
-        self.retain(|record| record.kind != Kind::Manifest);
-        parts
-    }
-
     /// Concatenates `parts`.
     pub fn concatenate(mut parts: Vec<Self>) -> Self {
         if parts.len() <= 1 {

@@ -8,6 +8,7 @@ mod writer;
 
 use std::io::Write;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_BLOB_BYTES;
 use weir_format::{FormatError, Id, Kind, Record, Reference};
@@ -182,6 +183,27 @@ pub(super) async fn put_blob(
     }))
 }
 
+/// Reads a JSON document from `body`, encodes it with `encode`, and checks it for credentials unless those are allowed.
+async fn read_push<Document: DeserializeOwned + 'static>(
+    writer: &Writer,
+    body: &mut RequestBody,
+    allow_credentials: bool,
+    encode: fn(Document, &LocalQueries) -> ApiResult<EncodedPush>,
+) -> HttpResult<EncodedPush> {
+    let content = body.read_json().await?;
+    let push = writer
+        .context
+        .run_blocking(move |queries| {
+            let mut push = encode(parse_json(&content)?, queries)?;
+            if !allow_credentials {
+                push.check_credentials(queries)?;
+            }
+            Ok(push)
+        })
+        .await?;
+    Ok(push)
+}
+
 /// `POST /v1/manifests`
 pub(super) async fn post_manifest(
     writer: Writer,
@@ -191,17 +213,13 @@ pub(super) async fn post_manifest(
     }): Parameters<PushParameters>,
     mut body: RequestBody,
 ) -> HttpResult {
-    let content = body.read_json().await?;
-    let push = writer
-        .context
-        .run_blocking(move |queries| {
-            let mut push = EncodedPush::from_manifest(parse_json(&content)?, queries)?;
-            if !allow_credentials {
-                push.check_credentials(queries)?;
-            }
-            Ok(push)
-        })
-        .await?;
+    let push = read_push(
+        &writer,
+        &mut body,
+        allow_credentials,
+        EncodedPush::from_manifest,
+    )
+    .await?;
     if dry_run {
         return Ok(create_json_response(&DryRunResult {
             id: push.manifest_records[0].id,
@@ -227,17 +245,13 @@ pub(super) async fn post_push(
     }): Parameters<PushParameters>,
     mut body: RequestBody,
 ) -> HttpResult {
-    let content = body.read_json().await?;
-    let mut push = writer
-        .context
-        .run_blocking(move |queries| {
-            let mut push = EncodedPush::from_document(parse_json(&content)?, queries)?;
-            if !allow_credentials {
-                push.check_credentials(queries)?;
-            }
-            Ok(push)
-        })
-        .await?;
+    let mut push = read_push(
+        &writer,
+        &mut body,
+        allow_credentials,
+        EncodedPush::from_document,
+    )
+    .await?;
     let blobs = std::mem::take(&mut push.blob_references);
     if dry_run {
         let manifests: Vec<_> = push
