@@ -45,7 +45,7 @@ impl Scope {
 
     /// Whether `path` is at or below one of the paths.
     pub(crate) fn contains(&self, path: &[u8]) -> bool {
-        self.0.contains(path) || self.contains_ancestor(path)
+        !self.is_empty() && (self.0.contains(path) || self.contains_ancestor(path))
     }
 
     /// Whether `path` is at, below or above one of the paths.

@@ -96,12 +96,14 @@ impl Update<'_> {
             .map(|change| Step {
                 path: &change.path,
                 new: change.new,
+                tracked: Some(change.old),
                 overwrite: self.overwrite,
                 is_referenced: self.new_manifest.is_none(),
             })
             .chain(self.overrides.iter().map(|(path, &(new, overwrite))| Step {
                 path,
                 new,
+                tracked: None,
                 overwrite,
                 is_referenced: false,
             }))

@@ -32,6 +32,8 @@ pub(crate) enum Overwrite {
 pub(crate) struct Step<'a> {
     pub path: &'a [u8],
     pub new: Option<FileState>,
+    /// The checked-out manifest's file at `path`, if a diff has looked that up already.
+    pub tracked: Option<Option<FileState>>,
     pub overwrite: Overwrite,
     /// Whether a visible manifest has `new`, which proves that its content has been stored.
     pub is_referenced: bool,
@@ -181,6 +183,14 @@ impl Planner<'_> {
         steps: &[Step<'a>],
         dirty_paths: &Scope,
     ) -> Result<Plan<'a>> {
+        // Every tree has `.weir`, and a step has no reserved name. An empty scope is tested in constant time.
+        let mut roots = dirty_paths.iterate_roots();
+        let is_clean = roots.all(is_reserved);
+        let dirty_paths = if is_clean {
+            &Scope::default()
+        } else {
+            dirty_paths
+        };
         let plan_step = |cursor: &mut DirectoryCursor<'_>, step: &Step<'a>| {
             let (action, is_allowed) = self.plan_step(cursor, step, dirty_paths)?;
             if let Some(file) = action.new
@@ -246,10 +256,10 @@ impl Planner<'_> {
         step: &Step<'a>,
         dirty_paths: &Scope,
     ) -> Result<(Action<'a>, bool)> {
-        let entry = self.index.get(step.path);
-        let tracked = entry.map(|entry| entry.file);
+        let tracked = (step.tracked).unwrap_or_else(|| self.index.get_file(step.path));
+        debug_assert_eq!(tracked, self.index.get_file(step.path));
         let identify = |stat: &FileStat| {
-            entry
+            (self.index.get(step.path))
                 .filter(|entry| entry.matches(stat))
                 .map(|entry| entry.file)
         };
