@@ -6,7 +6,7 @@
 //! |---|---|
 //! | An edit | From the backing file |
 //! | A stored file, for a [search](super::searches) | From the leaf's object, so that no tree caches a copy |
-//! | Any other stored file, or where passthrough is not permitted | From the page cache. The first write makes it an edit |
+//! | Any other stored file, or where passthrough is not permitted | From the page cache, which its `open` fills from the object. The first write makes it an edit |
 //!
 //! A mapping that is passed through outlasts its description's release. Only a lease on the backing file reveals it.
 
@@ -27,10 +27,11 @@ use weir_format::{Id, Kind};
 use super::Shared;
 use super::access::{Access, begin_access, end_access};
 use super::locks::LockRequest;
-use super::nodes::{Content, NodeId};
+use super::nodes::{Content, Node, NodeId};
 use super::requester::Requester;
 use super::searches::list_next_blobs;
 use super::state::State;
+use crate::mount::protocol::MAX_SMALL_BLOB_BYTES;
 
 /// How long an edit waits for a search to close its file.
 pub(crate) const MAX_SEARCH_READ_DURATION: Duration = Duration::from_millis(100);
@@ -90,6 +91,9 @@ pub(super) fn open_node(
         return Err(error);
     }
     let node = state.table.get_mut(id)?;
+    if mode == OpenAccMode::O_RDONLY && registration.is_none() {
+        fill_page_cache(shared, id, node);
+    }
     let io_mode = &mut node.io_mode;
     io_mode.description_count += 1;
     if io_mode.description_count == 1 {
@@ -109,6 +113,25 @@ pub(super) fn open_node(
         state.unobserved_ids.insert(id);
     }
     Ok(OpenedFile::Passthrough(registration))
+}
+
+/// Stores the object of the small, uncached file `node` in the kernel's page cache, which saves the `read` request.
+///
+/// The state must be locked. No process can then have a mapping or lock a page for a request, so the notification
+/// overwrites no edit and waits for no request.
+fn fill_page_cache(shared: &Shared, id: NodeId, node: &Node) {
+    let io_mode = &node.io_mode;
+    if !(io_mode.is_cached || io_mode.has_stale_pages)
+        && node.users.count == 1
+        && let (Content::Stored(file, _), Some(size @ 1..=MAX_SMALL_BLOB_BYTES)) =
+            (node.content, node.size)
+        && file.content.kind == Kind::Blob
+        && let Some(objects) = shared.volume.store.get_objects()
+        && let Some(bytes) = objects.read_object(file.content.id, size, 0, usize::MAX)
+    {
+        // After a failure the kernel sends a `read`.
+        let _ = shared.notifier.wait().store(INodeNo(id), 0, &bytes);
+    }
 }
 
 /// Returns the file to which the first description of the node `id` is passed through, if any.

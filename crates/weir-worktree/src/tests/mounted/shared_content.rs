@@ -45,6 +45,29 @@ fn no_edit_changes_another_file_with_the_same_content() {
 }
 
 #[test]
+fn open_fills_the_page_cache_from_the_object_unless_the_file_is_in_use() {
+    run_mounted(|| {
+        let paths = ["first", "mapped", "second"];
+        let fixture = Fixture::with_files(false, &paths.map(|path| (path, "old")));
+        // This read creates the object.
+        assert_eq!(fs::read(fixture.get_path("first")).unwrap(), b"old");
+        // SAFETY: nothing truncates the file.
+        let mapping =
+            unsafe { Mmap::map(&File::open(fixture.get_path("second")).unwrap()) }.unwrap();
+        let mut residency = 0;
+        // SAFETY: the mapping has one page, for which `residency` has room.
+        let status = unsafe { libc::mincore(mapping.as_ptr() as _, mapping.len(), &mut residency) };
+        assert_eq!((status, residency & 1), (0, 1));
+        assert_eq!(&*mapping, b"old");
+
+        let mut mapping = map_file(&fixture, "mapped");
+        mapping.copy_from_slice(b"new");
+        assert_eq!(fs::read(fixture.get_path("mapped")).unwrap(), b"new");
+        unmap_file(mapping);
+    });
+}
+
+#[test]
 fn an_earlier_reader_shares_the_content_inode_and_locks_of_a_later_writer() {
     run_mounted(|| {
         for is_committed in [false, true] {
