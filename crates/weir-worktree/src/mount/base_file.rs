@@ -129,9 +129,36 @@ impl BaseFile {
     pub(super) fn find_children_after(&self, index: usize, offset: u64) -> Range<usize> {
         let children = self.get_record(index).get_children();
         let records = &self.get_records()[children.clone()];
-        let skipped_count = records.partition_point(|record| Record(record).get_offset() <= offset);
+        let skipped_count = count_offsets_up_to(records.len(), offset, |index| {
+            Record(&records[index]).get_offset()
+        });
         children.start + skipped_count..children.end
     }
+}
+
+/// Returns how many of `count` sorted offsets are at most `max_offset`.
+///
+/// Offsets are hashes, so the search starts at the interpolated index. It then reads one or two cache lines of a typical
+/// directory, where a binary search reads four.
+fn count_offsets_up_to(count: usize, max_offset: u64, get_offset: impl Fn(usize) -> u64) -> usize {
+    const MAX_LINEAR_STEP_COUNT: usize = 4;
+    let mut range = 0..count;
+    let mut index = ((u128::from(max_offset) * count as u128) >> 63) as usize;
+    for step_count in 0.. {
+        if range.is_empty() {
+            break;
+        }
+        index = match step_count {
+            ..=MAX_LINEAR_STEP_COUNT => index.clamp(range.start, range.end - 1),
+            _ => range.start.midpoint(range.end),
+        };
+        if get_offset(index) <= max_offset {
+            range.start = index + 1;
+        } else {
+            range.end = index;
+        }
+    }
+    range.start
 }
 
 /// A file with its size, or the index of a directory's children.
@@ -213,4 +240,29 @@ pub(super) fn encode_base<'a>(
     let checksum = xxh3_64_with_seed(&bytes[8..], CHECKSUM_SEED);
     bytes[..8].copy_from_slice(&checksum.to_le_bytes());
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interpolation_search_agrees_with_binary_search() {
+        for count in [0_u32, 1, 2, 12, 1000] {
+            let hashes = (0..count).map(|number| compute_offset(&number.to_le_bytes()));
+            // The divisors make the offsets skewed, and then equal.
+            for divisor in [1, 1000, 1 << 61] {
+                let mut offsets = Vec::from_iter(hashes.clone().map(|hash| hash / divisor));
+                offsets.sort_unstable();
+                let neighbors =
+                    (offsets.iter()).flat_map(|&offset| [offset.saturating_sub(1), offset]);
+                for max_offset in neighbors.chain([0, u64::MAX]) {
+                    assert_eq!(
+                        count_offsets_up_to(offsets.len(), max_offset, |index| offsets[index]),
+                        offsets.partition_point(|&offset| offset <= max_offset)
+                    );
+                }
+            }
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Answers the requests of the process that owns the leaf: listings, updates and commits.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use weir_os::threads::run_concurrently;
 
 use super::backing::get_descriptor_path;
 use super::base::{BaseRecord, install_base_files, load_base_file};
+use super::cursor::DirectoryCursor;
 use super::invalidation::{EarlyExpiry, StaleCaches};
 use super::nodes::{Content, NodeId, NodeTable, Operation, ROOT, compute_offset};
 use super::requester::Requester;
@@ -167,17 +169,6 @@ fn list_files(
 }
 
 fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
-    let resolve_paths = |table: &NodeTable| {
-        let mut last_directory = (&b""[..], (ROOT, true));
-        Vec::from_iter(paths.iter().map(|path| {
-            let (prefix, name) = split_path(path);
-            if prefix != last_directory.0 {
-                last_directory = (prefix, table.resolve_path(prefix));
-            }
-            let (parent, is_found) = last_directory.1;
-            table.find_child(parent, name).filter(|_| is_found)
-        }))
-    };
     let read_stat = |table: &NodeTable, id: NodeId| {
         let node = table.get(id).ok()?;
         match node.content {
@@ -187,7 +178,18 @@ fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
     };
     let state = volume.state.lock();
     let (mut stats, mut unsized_rows) = (Vec::with_capacity(paths.len()), Vec::new());
-    for (index, id) in resolve_paths(&state.table).into_iter().enumerate() {
+    let mut cursor = DirectoryCursor::default();
+    let find_child = |parent, name: &[u8]| state.table.find_child(parent, name);
+    let mut written_files = state.written_files.iter().peekable();
+    for (index, path) in paths.iter().enumerate() {
+        while written_files.next_if(|(other, _)| other < path).is_some() {}
+        let written_file = written_files.next_if(|(other, _)| other == path);
+        let id = written_file.map(|&(_, id)| id).or_else(|| {
+            let (prefix, name) = split_path(path);
+            let Ok(parent) =
+                cursor.resolve_prefix(prefix, |id, name| Ok::<_, Infallible>(find_child(id, name)));
+            find_child(parent?, name)
+        });
         stats.push(id.and_then(|id| read_stat(&state.table, id)));
         unsized_rows.extend(id.filter(|_| stats[index].is_none()).map(|id| (index, id)));
     }
@@ -268,13 +270,16 @@ fn run_update(
             &mut stale_caches,
         )
     });
-    if let Err(error) = result {
-        state.unused_backing_ids.extend(inline_ids.into_values());
-        return match error {
-            UpdateError::Conflict(path) => Ok(Some(path)),
-            UpdateError::Io(error) => Err(error),
-        };
-    }
+    state.written_files = match result {
+        Ok(written_files) => written_files,
+        Err(error) => {
+            state.unused_backing_ids.extend(inline_ids.into_values());
+            return match error {
+                UpdateError::Conflict(path) => Ok(Some(path)),
+                UpdateError::Io(error) => Err(error),
+            };
+        }
+    };
     stale_caches.mark_replaced_nodes(&mut state);
     let unsettled_paths = stale_caches.take_unsettled_directories(&mut state);
     drop(state);

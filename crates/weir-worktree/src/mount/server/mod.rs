@@ -17,6 +17,7 @@ mod admission;
 mod backing;
 mod base;
 mod control;
+mod cursor;
 mod entries;
 mod fuse;
 mod git_settings;
@@ -236,6 +237,7 @@ impl MountServer {
             shared.last_git_view.clear();
             volume.store.release_resources();
             volume.state.lock().searches.remove_ended();
+            volume.state.lock().written_files = Vec::new();
             handle_tick();
             // The kernel discards the dirty pages of a killed server.
             if let Err(error) = collect_dirty_pages(&shared) {

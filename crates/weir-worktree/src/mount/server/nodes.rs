@@ -345,21 +345,21 @@ impl NodeTable {
             } => {
                 self.get(parent)?;
                 let key = (compute_offset(name), name.clone());
-                let old_node = self.find_child(parent, name);
+                let base_node = self.find_base_child(parent, key.0, name);
                 if let Some(id) = node {
                     let child = self.get_mut(id)?;
                     child.link_count += 1;
                     (child.parent, child.offset) = (parent, key.0);
                 }
-                let is_as_in_base = self.find_base_child(parent, key.0, name) == node;
                 let directory = self.get_mut(parent)?;
+                let old_entry = if node == base_node {
+                    directory.entries.remove(&key)
+                } else {
+                    directory.entries.insert(key, node)
+                };
+                let old_node = old_entry.unwrap_or(base_node);
                 directory.entry_count += u32::from(node.is_some());
                 directory.entry_count -= u32::from(old_node.is_some());
-                if is_as_in_base {
-                    directory.entries.remove(&key);
-                } else {
-                    directory.entries.insert(key, node);
-                }
                 if let Some(id) = old_node {
                     self.get_mut(id)?.link_count -= 1;
                 }

@@ -19,6 +19,7 @@ use super::log::NodeLog;
 use super::native::import_native_directories;
 use super::nodes::{Attributes, BackingId, Content, NodeId, NodeTable, Operation};
 use super::searches::Searches;
+use super::update::WrittenFiles;
 use crate::scan::Scope;
 
 /// After this many changes without a listing, the next one has the whole tree.
@@ -39,6 +40,9 @@ pub(super) struct State {
     /// The edits that a process may have changed since the last listing without the kernel's noticing: through a
     /// mapping that is passed through, or through a descriptor of an earlier mount.
     pub unobserved_ids: HashSet<NodeId>,
+    /// Those of the last transaction, if that was an update. git's index needs their attributes next, and resolving
+    /// their paths again would cost as much as the update.
+    pub written_files: WrittenFiles,
     unreported_paths: Scope,
     unreported_change_count: usize,
 }
@@ -100,6 +104,7 @@ impl State {
             unsettled_directories: UnsettledDirectories::default(),
             rejected_requests: RejectedRequests::default(),
             searches: Searches::default(),
+            written_files: WrittenFiles::new(),
             unreported_paths: Scope::default(),
             unreported_change_count: 0,
         };
@@ -112,6 +117,7 @@ impl State {
         &mut self,
         build: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
+        self.written_files = WrittenFiles::new();
         let now = clock_gettime(ClockId::Realtime);
         let mut transaction = Transaction {
             table: &mut self.table,

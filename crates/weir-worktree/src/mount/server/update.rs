@@ -7,9 +7,10 @@ use bytes::Bytes;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use weir_format::Mode;
-use weir_format::path::{iterate_ancestors, split_path, to_path};
+use weir_format::path::{iterate_ancestors, split_path};
 
 use super::backing::NANOSECONDS_PER_SECOND;
+use super::cursor::DirectoryCursor;
 use super::invalidation::StaleCaches;
 use super::nodes::{Attributes, BackingId, Content, Node, NodeId, Operation, ROOT};
 use super::state::Transaction;
@@ -21,6 +22,9 @@ const CHANGES_PER_BATCH: usize = if cfg!(test) { 2 } else { 128 };
 
 /// The backing file of each [`NewFile::Inline`], by path.
 pub(super) type InlineIds = HashMap<Bytes, BackingId>;
+
+/// The path and the node of each file that an update has written, in the order of its changes.
+pub(super) type WrittenFiles = Vec<(Bytes, NodeId)>;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum UpdateError {
@@ -104,14 +108,15 @@ pub(super) fn apply_changes(
     start_time: u64,
     inline_ids: &InlineIds,
     stale_caches: &mut StaleCaches,
-) -> Result<(), UpdateError> {
+) -> Result<WrittenFiles, UpdateError> {
     let mut updater = Updater {
         volume,
         request,
         start_time,
         directory_attributes: create_directory_attributes(volume, transaction, request.umask)?,
         transaction,
-        last_directory: (b"", ROOT),
+        cursor: DirectoryCursor::default(),
+        written_files: Vec::with_capacity(request.changes.len()),
     };
     // A deletion may make room for a directory, or for a file in place of its own.
     let deletions = request.changes.iter().filter(|change| change.new.is_none());
@@ -131,8 +136,10 @@ pub(super) fn apply_changes(
     {
         updater.remove_empty_ancestors(path)?;
     }
+    let written_files = updater.written_files;
     stale_caches.add_changes(transaction);
-    Ok(transaction.apply_operation(Operation::SetMarker(request.marker))?)
+    transaction.apply_operation(Operation::SetMarker(request.marker))?;
+    Ok(written_files)
 }
 
 struct Updater<'a, 'table> {
@@ -141,8 +148,9 @@ struct Updater<'a, 'table> {
     start_time: u64,
     transaction: &'a mut Transaction<'table>,
     directory_attributes: Attributes,
-    /// The prefix and the directory of the last change.
-    last_directory: (&'a [u8], NodeId),
+    /// A change removes only directories at and below its own path, which the cursor has left by then.
+    cursor: DirectoryCursor<'a>,
+    written_files: WrittenFiles,
 }
 
 impl<'a> Updater<'a, '_> {
@@ -153,14 +161,9 @@ impl<'a> Updater<'a, '_> {
     ) -> Result<(), UpdateError> {
         let create_conflict = || UpdateError::Conflict(change.path.clone());
         let (prefix, name) = split_path(&change.path);
-        if self.last_directory.0 != prefix {
-            self.last_directory = (
-                prefix,
-                self.create_directories(prefix)?
-                    .ok_or_else(create_conflict)?,
-            );
-        }
-        let parent = self.last_directory.1;
+        let parent = self
+            .create_directories(prefix)?
+            .ok_or_else(create_conflict)?;
         let old_id = self.transaction.table.find_child(parent, name);
         let is_expected = match (old_id, change.expected) {
             (None, expected) => matches!(expected, ExpectedFile::Absent),
@@ -190,11 +193,12 @@ impl<'a> Updater<'a, '_> {
         let old_node =
             old_node.filter(|node| is_stored_file(node.content) && is_stored_file(content));
         // A listing shows the same name and type, so the kernel keeps that of the directory.
-        match old_id.zip(old_node.map(|node| self.is_reusable(&node))) {
-            Some((id, true)) => self.transaction.set_content(id, content)?,
-            Some((_, false)) => _ = self.transaction.replace_node(parent, name, content)?,
-            None => _ = self.transaction.create_node(parent, name, content)?,
-        }
+        let id = match old_id.zip(old_node.map(|node| self.is_reusable(&node))) {
+            Some((id, true)) => self.transaction.set_content(id, content).map(|()| id)?,
+            Some((_, false)) => self.transaction.replace_node(parent, name, content)?,
+            None => self.transaction.create_node(parent, name, content)?,
+        };
+        self.written_files.push((change.path.clone(), id));
         Ok(())
     }
 
@@ -228,20 +232,22 @@ impl<'a> Updater<'a, '_> {
     }
 
     /// Returns the directory with `prefix`, or `None` if a file is in its way.
-    fn create_directories(&mut self, prefix: &[u8]) -> Result<Option<NodeId>, UpdateError> {
-        let mut id = ROOT;
-        for name in prefix.split_inclusive(|&byte| byte == b'/').map(to_path) {
-            id = match self.transaction.table.find_child(id, name) {
-                Some(child) if self.is_directory(child)? => child,
-                Some(_) => return Ok(None),
-                None => self.transaction.create_node(
-                    id,
-                    name,
-                    Content::Directory(self.directory_attributes),
-                )?,
-            };
-        }
-        Ok(Some(id))
+    fn create_directories(&mut self, prefix: &'a [u8]) -> io::Result<Option<NodeId>> {
+        let (transaction, content) = (
+            &mut *self.transaction,
+            Content::Directory(self.directory_attributes),
+        );
+        self.cursor.resolve_prefix(prefix, |parent, name| {
+            match transaction.table.find_child(parent, name) {
+                Some(id) => Ok(transaction
+                    .table
+                    .get(id)?
+                    .content
+                    .is_directory()
+                    .then_some(id)),
+                None => transaction.create_node(parent, name, content).map(Some),
+            }
+        })
     }
 
     /// Empties the directory `id`. Returns false, and changes nothing, if it is a file or has one below it.

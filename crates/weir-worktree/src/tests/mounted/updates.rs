@@ -184,6 +184,17 @@ fn the_stats_of_unedited_files_equal_those_of_lstat() {
 }
 
 #[test]
+fn stats_of_the_files_of_an_update_follow_a_later_rename() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("a", "first"), ("b", "second")]);
+        fs::rename(fixture.get_path("a"), fixture.get_path("b")).unwrap();
+        let stats = fixture.run(|tree, _| tree.kind.read_mounted_stats(tree, &[b"a", b"b"]));
+        let sizes = (stats.unwrap().unwrap().into_iter()).map(|stat| Some(stat?.size));
+        assert_eq!(Vec::from_iter(sizes), [None, Some(5)]);
+    });
+}
+
+#[test]
 fn each_store_through_a_mapping_is_found_by_the_next_command() {
     run_mounted(|| {
         let mut fixture = Fixture::with_files(false, &[("a", "old")]);
