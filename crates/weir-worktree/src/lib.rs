@@ -59,7 +59,8 @@ pub use git::{GUARD_REPOSITORY, find_git_directory, protect_metadata_directory};
 pub use journal::{PendingMerge, TreeState};
 pub use links::{TreeRegistry, find_linked_leaf};
 pub use removal::{
-    NestedContent, is_in_removed_tree, is_partly_removed, remove_tree, resume_deletions,
+    NestedContent, begin_sandbox_deletion, is_in_removed_tree, is_partly_removed, remove_tree,
+    resume_deletions,
 };
 pub use update::REPAIR_REPORT_PATH;
 pub use update::StagedCheckout;

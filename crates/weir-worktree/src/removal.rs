@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustix::fs::CWD;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
-use weir_os::files::{allow_absence, sync_directory};
+use weir_os::files::{allow_absence, remove_untrusted_directory, sync_directory};
 use weir_os::mount_table::MountTable;
 
 use crate::disk::is_mount_point;
@@ -24,6 +24,8 @@ const METADATA_DIRECTORY: &str = ".weir";
 const MARKER_FILE: &str = ".weir/removing";
 /// Holds the removed trees until they are deleted, in the leaf's directory.
 const REMOVED_DIRECTORY: &str = "removed-trees";
+/// Marks an entry of [`REMOVED_DIRECTORY`] whose subdirectories a sandbox has written.
+const SANDBOX_EXTENSION: &str = "sandbox";
 /// The nice value of a thread that frees what a removed tree held.
 pub(crate) const LOWEST_PRIORITY: i32 = 19;
 
@@ -116,7 +118,13 @@ pub fn resume_deletions(leaf_directory: &Path) {
         // This thread only gets the CPU time that commands leave.
         let _ = setpriority_process(Some(gettid()), LOWEST_PRIORITY);
         for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-            if let Err(error) = remove_path(&entry.path()) {
+            let path = entry.path();
+            let result = if path.extension() == Some(SANDBOX_EXTENSION.as_ref()) {
+                remove_untrusted_directory(&path).at_path("delete", &path)
+            } else {
+                remove_path(&path)
+            };
+            if let Err(error) = result {
                 tracing::warn!(%error, "cannot delete a removed working tree");
             }
         }
@@ -126,6 +134,20 @@ pub fn resume_deletions(leaf_directory: &Path) {
         let thread = std::thread::Builder::new().name("tree-removal".to_owned());
         let _ = thread.spawn(move || delete_trees(directory));
     }
+}
+
+/// Starts [`remove_untrusted_directory`] of `path` in the background, after moving it within `leaf_directory`.
+pub fn begin_sandbox_deletion(path: &Path, leaf_directory: &Path) -> io::Result<()> {
+    begin_deletion(path, leaf_directory, SANDBOX_EXTENSION)
+}
+
+fn begin_deletion(path: &Path, leaf_directory: &Path, extension: &str) -> io::Result<()> {
+    let directory = leaf_directory.join(REMOVED_DIRECTORY);
+    (DirBuilder::new().recursive(true).mode(0o700)).create(&directory)?;
+    let new_path = directory.join(UpdateTag::generate().0.to_string());
+    fs::rename(path, new_path.with_extension(extension))?;
+    resume_deletions(leaf_directory);
+    Ok(())
 }
 
 /// Deletes `root`, with any read-only directories in it. The tree must have no handle.
@@ -141,15 +163,8 @@ pub fn remove_tree(root: &Path, leaf_directory: Option<&Path>) -> Result<()> {
         remove_path(&root.join(STATE_DIRECTORY))?;
         sync_directory(&root.join(METADATA_DIRECTORY)).at_path("sync", root)?;
     }
-    if let Some(leaf_directory) = leaf_directory {
-        let directory = leaf_directory.join(REMOVED_DIRECTORY);
-        let new_path = directory.join(UpdateTag::generate().0.to_string());
-        let mut builder = DirBuilder::new();
-        let created = builder.recursive(true).mode(0o700).create(&directory);
-        if created.and_then(|()| fs::rename(root, new_path)).is_ok() {
-            resume_deletions(leaf_directory);
-            return Ok(());
-        }
+    if leaf_directory.is_some_and(|directory| begin_deletion(root, directory, "").is_ok()) {
+        return Ok(());
     }
     for path in content.iter().chain(&list_last_paths(root)) {
         remove_path(path)?;

@@ -20,13 +20,14 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_gitdir::{ReadBudget, ReadScope};
-use weir_node::LeafHandle;
+use weir_node::{Connectivity, LeafHandle};
 use weir_os::confinement::{confine_thread, set_file_owner};
 use weir_os::files::{
     allow_absence, create_directory, remove_untrusted_directory, replace_file, sync_directory,
 };
 use weir_os::threads::map_on_threads;
 use weir_sync::{Request, Response};
+use weir_worktree::begin_sandbox_deletion;
 use weir_worktree::mount::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_served, is_tree_attached,
     prepare_private_view, read_device, unmount_deleted_tree, unmount_tree,
@@ -253,7 +254,13 @@ impl SandboxedTree {
         self.leaf.trees.discard_tree(&self.root);
         unmount_deleted_tree(&self.root)?;
         detach_exports(&self.directory)?;
-        allow_absence(remove_untrusted_directory(&self.home)).with_path(&self.home)?;
+        // Each `unlink` may wait for the disk, and a build leaves thousands of files.
+        let leaf_directory = self.home.ancestors().nth(2).expect("`home` is in the leaf");
+        if self.leaf.connectivity != Connectivity::Daemon
+            || begin_sandbox_deletion(&self.home, leaf_directory).is_err()
+        {
+            allow_absence(remove_untrusted_directory(&self.home)).with_path(&self.home)?;
+        }
         if was_mounted {
             // The directory stays if someone has used it while the tree was not mounted.
             let _ = fs::remove_dir(&self.directory);

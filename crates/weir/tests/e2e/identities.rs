@@ -67,6 +67,10 @@ fn sandboxes_hand_off_land_tag_and_check_under_their_own_tokens() {
             (host.list_private_roots().len(), host.count_stored_tokens()),
             (0, 0)
         );
+        wait_until("the removed trees are deleted", || {
+            let entries = fs::read_dir(host.leaf.directory.join(".weir/removed-trees"));
+            entries.unwrap().next().is_none()
+        });
     }
 }
 
