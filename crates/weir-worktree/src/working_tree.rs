@@ -95,8 +95,13 @@ impl Shared {
 impl WorkingTree {
     /// Makes `root` a working tree with nothing checked out, whose first commit goes to `branch`.
     pub fn create(root: &Path, branch: &str, options: Options) -> Result<Self> {
-        OpenTree::create(root, branch)?;
+        Self::create_state(root, branch)?;
         Self::open(root, options)
+    }
+
+    /// As [`Self::create`], without opening the tree.
+    pub fn create_state(root: &Path, branch: &str) -> Result<()> {
+        OpenTree::create(root, branch)
     }
 
     /// Makes `root` a working tree with the state of a deleted one, whose journal is in `journal_directory`. No file of

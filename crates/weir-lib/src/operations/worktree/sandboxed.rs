@@ -11,6 +11,7 @@ use weir_format::Id;
 use weir_node::{Connectivity, LEAF_DIRECTORY, NodeError, PendingRequest};
 use weir_os::confinement::check_confinement_is_supported;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
+use weir_os::threads::map_on_threads;
 use weir_sync::Request;
 use weir_worktree::mount::{PUBLIC_DIRECTORY, create_mounted_tree};
 use weir_worktree::{GUARD_REPOSITORY, TreeRegistry, WorkingTree};
@@ -193,31 +194,39 @@ fn create_files(
             )
         })
         .with_path(root)?;
-    exclude_from_commits(&public_directory)?;
-    let parents = root.ancestors().skip(1).take(2);
-    (parents
-        .chain([&*public_directory])
-        .try_for_each(sync_directory))
-    .with_path(root)?;
-    if let Some(uid) = tree.owner {
-        lchown(root, Some(uid), Some(uid))
-            .and_then(|()| change_owner(&public_directory, tree.owner))
-            .map_err(|error| {
-                let message = format!("the daemon cannot give files to the user {uid}: {error}");
-                ApiError::new(ErrorCode::Forbidden, message)
-                    .with_hint("`--owner` needs a daemon that runs as root")
-            })?;
+    let describe_owner_error = |error| {
+        let uid = tree.owner.unwrap_or_default();
+        let message = format!("the daemon cannot give files to the user {uid}: {error}");
+        ApiError::new(ErrorCode::Forbidden, message)
+            .with_hint("`--owner` needs a daemon that runs as root")
+    };
+    if tree.owner.is_some() {
+        lchown(root, tree.owner, tree.owner).map_err(describe_owner_error)?;
     }
     TreeRegistry::new(&host.directory).link_unlisted_tree(root)?;
-    WorkingTree::create(root, DEFAULT_BRANCH, Default::default())?;
-    create_mounted_tree(root)?;
-    if !request.no_git {
+    let finish_public_directory = || {
+        exclude_from_commits(&public_directory)?;
+        change_owner(&public_directory, tree.owner).map_err(describe_owner_error)?;
+        let mut directories = (root.ancestors().skip(1).take(2)).chain([&*public_directory]);
+        directories.try_for_each(sync_directory).with_path(root)
+    };
+    let create_git_files = || {
+        if request.no_git {
+            return Ok(());
+        }
         let path = tree.get_git_directory();
         fs::rename(stage_git_directory(root, context)?, &path)
             .and_then(|()| sync_directory(root.parent().expect("the root is in the leaf")))
-            .with_path(&path)?;
-    }
-    Ok(())
+            .with_path(&path)
+    };
+    // Each step mostly waits for its fsyncs. Their order does not matter: a crash leaves an incomplete tree, which is deleted.
+    let steps: [&(dyn Fn() -> ApiResult<()> + Sync); 4] = [
+        &create_git_files,
+        &finish_public_directory,
+        &|| Ok(WorkingTree::create_state(root, DEFAULT_BRANCH)?),
+        &|| Ok(create_mounted_tree(root)?),
+    ];
+    map_on_threads(&steps, steps.len(), |step| step()).map(drop)
 }
 
 /// Gives `directory` and all in it to the user and the group `owner`. No sandbox may have had access to it.
