@@ -5,12 +5,11 @@ use std::time::Duration;
 use raft::prelude::{MessageType, Snapshot};
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::{FormatError, Id};
-use weir_protocol::{BranchRecord, TipPosition};
+use weir_protocol::{BranchRecord, TipPosition, read_branch_records, write_branch_records};
 
 use crate::state::{
     Command, LogPosition, Nodes, RaftId, ReplicatedState, make_tag_error, read_counter,
-    read_entries, read_nodes, read_raft_id, read_records, write_entries, write_nodes,
-    write_records,
+    read_entries, read_nodes, read_raft_id, write_entries, write_nodes,
 };
 use crate::{Output, Time};
 
@@ -317,10 +316,10 @@ impl Report {
         output.push(u8::from(self.consent.is_some()));
         if let Some(consent) = &self.consent {
             write_varint(output, consent.abandoned_epoch);
-            write_records(output, consent.records.iter());
+            write_branch_records(output, consent.records.iter());
             consent.last_position.write_to(output);
             write_varint(output, consent.applied_index);
-            write_records(output, consent.unapplied_records.iter());
+            write_branch_records(output, consent.unapplied_records.iter());
         }
     }
 
@@ -350,10 +349,10 @@ impl Report {
         if read_flag(reader, "has consent")? {
             report.consent = Some(Consent {
                 abandoned_epoch: read_counter(reader, "abandoned epoch")?,
-                records: read_records(reader)?,
+                records: read_branch_records(reader)?,
                 last_position: LogPosition::read_from(reader)?,
                 applied_index: read_counter(reader, "applied index")?,
-                unapplied_records: read_records(reader)?,
+                unapplied_records: read_branch_records(reader)?,
             });
         }
         Ok(report)

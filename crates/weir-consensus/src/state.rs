@@ -6,7 +6,7 @@ use raft::prelude::{ConfState, Entry, EntryType};
 use weir_format::codec::{Reader, write_bytes, write_varint};
 use weir_format::limits::{MAX_BRANCH_BYTES, MAX_NAME_BYTES};
 use weir_format::{FormatError, Id};
-use weir_protocol::BranchRecord;
+use weir_protocol::{BranchRecord, read_branch_records, write_branch_records};
 
 use crate::MIN_VOTER_COUNT;
 
@@ -123,7 +123,7 @@ impl Command {
                 adopted_branches,
             } => {
                 data.push(2);
-                write_records(&mut data, records.iter());
+                write_branch_records(&mut data, records.iter());
                 write_branches(&mut data, adopted_branches);
             }
         }
@@ -147,7 +147,7 @@ impl Command {
             },
             1 => Self::Configure(Configuration::read_from(reader)?),
             2 => Self::SetBranches {
-                records: read_records(reader)?,
+                records: read_branch_records(reader)?,
                 adopted_branches: read_branches(reader)?,
             },
             _ => return Err(make_tag_error("command", *tag)),
@@ -217,7 +217,7 @@ impl ReplicatedState {
         if self.position.index > 0 {
             self.configuration.write_to(output);
             write_nodes(output, &self.previous_voters);
-            write_records(output, self.records.values());
+            write_branch_records(output, self.records.values());
             write_branches(output, &self.list_adopting_branches());
         }
     }
@@ -231,7 +231,7 @@ impl ReplicatedState {
             position,
             configuration: Configuration::read_from(reader)?,
             previous_voters: read_nodes(reader)?,
-            records: read_records(reader)?
+            records: read_branch_records(reader)?
                 .into_iter()
                 .map(|record| (record.branch.clone(), record))
                 .collect(),
@@ -305,22 +305,6 @@ pub(crate) fn read_nodes(reader: &mut Reader<'_>) -> Result<Nodes, FormatError> 
         nodes.insert(id, reader.read_text("hub name", MAX_NAME_BYTES)?.to_owned());
     }
     Ok(nodes)
-}
-
-pub(crate) fn write_records<'a>(
-    output: &mut Vec<u8>,
-    records: impl ExactSizeIterator<Item = &'a BranchRecord>,
-) {
-    write_varint(output, records.len() as u64);
-    for record in records {
-        record.write_to(output);
-    }
-}
-
-pub(crate) fn read_records(reader: &mut Reader<'_>) -> Result<Vec<BranchRecord>, FormatError> {
-    (0..reader.read_varint("branch count")?)
-        .map(|_| BranchRecord::read_from(reader))
-        .collect()
 }
 
 fn write_branches(output: &mut Vec<u8>, branches: &BTreeSet<String>) {

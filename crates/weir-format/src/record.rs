@@ -6,7 +6,7 @@ use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::codec::{Reader, get_varint_length, write_bytes, write_varint};
-use crate::delta::{apply_delta, encode_delta};
+use crate::delta::{apply_delta, compose_deltas, encode_delta};
 use crate::{Artifact, FormatError, Id, Kind, Reference};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -225,6 +225,20 @@ impl Record {
             encoding,
             content_length: content_length as u32,
             payload,
+        })
+    }
+
+    /// Returns the first of `deltas`, each of which is on the next, as one delta on `base`.
+    pub fn compose_chain(deltas: &[Self], base: &Self) -> Option<Self> {
+        let payloads = deltas
+            .iter()
+            .rev()
+            .map(|delta| (&delta.payload[..], delta.content_length as usize));
+        let payload = compose_deltas(base.content_length as usize, payloads)?.into();
+        Some(Self {
+            encoding: Encoding::Delta { base: base.id },
+            payload,
+            ..*deltas.first()?
         })
     }
 }

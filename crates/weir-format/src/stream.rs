@@ -216,12 +216,6 @@ impl VersionVector {
         is_lower
     }
 
-    /// Sets `origin` to `sequence`, even if that lowers it.
-    pub fn set(&mut self, origin: Origin, sequence: u64) {
-        self.0.remove(&origin);
-        self.advance(origin, sequence);
-    }
-
     /// Raises every origin to its position in `other`, and returns whether any was lower.
     pub fn merge(&mut self, other: &Self) -> bool {
         other.iter().fold(false, |is_changed, (origin, sequence)| {

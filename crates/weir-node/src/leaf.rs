@@ -14,8 +14,8 @@ use weir_format::limits::MAX_NAME_BYTES;
 use weir_format::{Id, Record};
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
-    Identity, Leaf, Request, Response, Scope, SharedState, Status, Token, Tuning,
-    find_refused_manifest, load_membership,
+    Identity, Leaf, Request, Response, SharedState, Status, Token, Tuning, find_refused_manifest,
+    load_membership,
 };
 
 use crate::config::ClientConfig;
@@ -298,21 +298,9 @@ impl LeafHandle {
             .map(drop)
     }
 
-    /// Adds `scope` to a scoped leaf permanently, and returns once that has been fetched.
-    pub fn widen_scope(&self, scope: Scope, timeout: Duration) -> Result<(), NodeError> {
-        self.begin_request(Request::WidenScope { scope })
-            .wait(timeout)
-            .map(drop)
-    }
-
     /// Returns why the leaf stopped, if it has.
     pub fn get_stop_reason(&self) -> Option<StopReason> {
         self.inner.driver.get_stop_reason()
-    }
-
-    /// Blocks until the leaf stops. After [`StopReason::StoreFailed`], open it again to recover.
-    pub fn wait_until_stopped(&self) -> StopReason {
-        self.inner.wait_until_stopped()
     }
 
     /// Closes the connections, and returns when nothing writes to the store any more.
@@ -322,18 +310,11 @@ impl LeafHandle {
 }
 
 impl LeafHandleInner {
-    fn wait_until_stopped(&self) -> StopReason {
+    fn shutdown(&self) {
+        self.driver.request_stop();
         // The lock is held during the join, so a second caller also returns only after the stop.
         let mut thread = self.thread.lock();
         let _ = thread.take().map(JoinHandle::join);
-        self.driver
-            .get_stop_reason()
-            .unwrap_or(StopReason::Panicked)
-    }
-
-    fn shutdown(&self) {
-        self.driver.request_stop();
-        self.wait_until_stopped();
     }
 }
 

@@ -490,14 +490,20 @@ impl LandingOutcome {
     }
 }
 
-pub(crate) fn write_records(output: &mut Vec<u8>, records: &[BranchRecord]) {
+/// Appends the number of `records`, and then each of them.
+pub fn write_branch_records<'a>(
+    output: &mut Vec<u8>,
+    records: impl IntoIterator<Item = &'a BranchRecord, IntoIter: ExactSizeIterator>,
+) {
+    let records = records.into_iter();
     write_varint(output, records.len() as u64);
     for record in records {
         record.write_to(output);
     }
 }
 
-pub(crate) fn read_records(reader: &mut Reader<'_>) -> Result<Vec<BranchRecord>, FormatError> {
+/// Reads what [`write_branch_records`] wrote.
+pub fn read_branch_records(reader: &mut Reader<'_>) -> Result<Vec<BranchRecord>, FormatError> {
     let mut records = Vec::new();
     for _ in 0..reader.read_varint("branch count")? {
         records.push(BranchRecord::read_from(reader)?);

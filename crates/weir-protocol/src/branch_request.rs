@@ -6,7 +6,8 @@ use weir_format::limits::MAX_FRAME_BYTES;
 use weir_format::{FormatError, Id, LedgerHead};
 
 use crate::branch::{
-    make_tag_error, read_branch, read_message, read_record_name, read_records, write_records,
+    make_tag_error, read_branch, read_branch_records, read_message, read_record_name,
+    write_branch_records,
 };
 use crate::codec::{read_error, read_list, read_option, write_error, write_list, write_option};
 use crate::tag::read_requested_tags;
@@ -384,7 +385,7 @@ impl BranchResponse {
             }
             Self::ConfirmedTips(records) => {
                 output.push(1);
-                write_records(output, records);
+                write_branch_records(output, records);
             }
             Self::Tags { outcomes, record } => {
                 output.push(2);
@@ -395,7 +396,7 @@ impl BranchResponse {
             Self::Checks { results, records } => {
                 output.push(3);
                 write_list(output, results, |output, result| result.write_to(output));
-                write_records(output, records);
+                write_branch_records(output, records);
             }
             Self::Lock(outcome) => {
                 output.push(4);
@@ -412,14 +413,14 @@ impl BranchResponse {
     pub fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         match reader.read_byte("branch response")? {
             0 => Ok(Self::Landing(LandingOutcome::read_from(reader)?)),
-            1 => Ok(Self::ConfirmedTips(read_records(reader)?)),
+            1 => Ok(Self::ConfirmedTips(read_branch_records(reader)?)),
             2 => Ok(Self::Tags {
                 outcomes: read_list(reader, TagOutcome::read_from)?,
                 record: read_option(reader, BranchRecord::read_from)?,
             }),
             3 => Ok(Self::Checks {
                 results: read_list(reader, CheckResult::read_from)?,
-                records: read_records(reader)?,
+                records: read_branch_records(reader)?,
             }),
             4 => Ok(Self::Lock(LockOutcome::read_from(reader)?)),
             5 => Ok(Self::Fence(Fence::read_from(reader)?)),
@@ -455,7 +456,7 @@ impl BranchMessage {
             }
             Self::Records(records) => {
                 output.push(2);
-                write_records(output, records);
+                write_branch_records(output, records);
             }
             Self::FetchPages { head, known } => {
                 output.push(4);
@@ -487,7 +488,7 @@ impl BranchMessage {
                 request_id: reader.read_varint("request id")?,
                 response: BranchResponse::read_from(reader)?,
             }),
-            2 => Ok(Self::Records(read_records(reader)?)),
+            2 => Ok(Self::Records(read_branch_records(reader)?)),
             3 => Ok(Self::Rejected {
                 request_id: reader.read_varint("request id")?,
                 error: read_error(reader)?,

@@ -30,7 +30,7 @@ pub use admin::{
 };
 pub use branch::{
     BranchRecord, BranchState, LandingConflict, LandingKind, LandingOutcome, LandingRequest,
-    RefusalReason, TipPosition,
+    RefusalReason, TipPosition, read_branch_records, write_branch_records,
 };
 pub use branch_lock::{
     LOCK_LEASE_SECONDS, LockAction, LockOutcome, LockRequest, MAX_LOCK_BRANCH_COUNT,

@@ -5,7 +5,7 @@ use weir_format::limits::{MAX_BRANCH_BYTES, MAX_BRANCH_PATTERN_COUNT};
 use weir_format::{FormatError, Id};
 use wildmatch::WildMatch;
 
-use crate::codec::{ReadResult, read_flag, read_list, write_list};
+use crate::codec::{ReadResult, read_flag, read_list, write_ids, write_list};
 
 /// Selects the branches that match a glob, and how much of their history.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -183,10 +183,6 @@ impl Listing {
             last_id: read_optional_id(reader)?,
         })
     }
-}
-
-fn write_ids(output: &mut Vec<u8>, ids: &[Id]) {
-    write_list(output, ids, |output, id| output.extend_from_slice(&id.0));
 }
 
 fn read_ids(reader: &mut Reader<'_>) -> ReadResult<Vec<Id>> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_format::codec::{Reader, write_varint};
 use weir_format::{FormatError, Id, VersionVector};
 
-use crate::branch::{read_records, write_records};
+use crate::branch::{read_branch_records, write_branch_records};
 use crate::codec::{read_error, write_error, write_list};
 use crate::{
     BranchRecord, BranchRequest, BranchResponse, DeferredLandingMessage, SyncError, TipPosition,
@@ -172,7 +172,7 @@ impl OrderingMessage {
             }
             Self::StoredRecords(records) => {
                 output.push(9);
-                write_records(&mut output, records);
+                write_branch_records(&mut output, records);
             }
             Self::Lineage { positions, vector } => {
                 output.push(10);
@@ -240,7 +240,7 @@ impl OrderingMessage {
                 nonce: reader.read_varint("nonce")?,
                 vector: VersionVector::read_from(&mut reader)?,
             },
-            9 => Self::StoredRecords(read_records(&mut reader)?),
+            9 => Self::StoredRecords(read_branch_records(&mut reader)?),
             10 => Self::Lineage {
                 positions: TipPosition::read_list(&mut reader)?,
                 vector: VersionVector::read_from(&mut reader)?,

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use weir_format::delta::compose_deltas;
 use weir_format::limits::MAX_DELTA_CHAIN_LENGTH;
 use weir_format::{Artifact, Encoding, FormatError, Record, Reference};
 
@@ -68,16 +67,7 @@ pub(crate) fn reconstruct_artifact(
 /// Returns the first of `links` as one delta on the last, so that no version in between is built.
 pub(crate) fn compose_chain(links: &[Record]) -> Option<Record> {
     let (root, deltas) = links.split_last().filter(|(_, deltas)| deltas.len() > 1)?;
-    let payloads = deltas
-        .iter()
-        .rev()
-        .map(|delta| (&delta.payload[..], delta.content_length as usize));
-    let payload = compose_deltas(root.content_length as usize, payloads)?.into();
-    Some(Record {
-        encoding: Encoding::Delta { base: root.id },
-        payload,
-        ..deltas[0]
-    })
+    Record::compose_chain(deltas, root)
 }
 
 /// Returns the unverified content of the first of `bases`, each of which is a delta on the next.

@@ -65,7 +65,7 @@ pub enum Input {
         connection: ConnectionId,
         certified_hub: Option<String>,
     },
-    /// A frame arrived, and [`Inbound::decode`] has run on it. Frames of one connection must stay in order.
+    /// A frame arrived, and [`Inbound::verify_frames`] has run on it. Frames of one connection must stay in order.
     /// Read a connection's first frame with the limit `MAX_HELLO_BYTES` and the others with `MAX_FRAME_BYTES`.
     Received {
         connection: ConnectionId,

@@ -120,15 +120,8 @@ impl ParsedFrame {
 }
 
 impl Inbound {
-    /// Decodes a frame `body` and verifies its records. Call it off the state machine's thread.
-    pub fn decode(store: &Store, body: Bytes) -> Self {
-        Self::verify_frames(store, vec![ParsedFrame::parse(body)])
-            .pop()
-            .expect("each frame has a result")
-    }
-
     /// Verifies consecutive frames of one connection. Their batches are verified together, so that one may hold the
-    /// delta bases of the next, and so that they can share several threads.
+    /// delta bases of the next, and so that they can share several threads. Call it off the state machine's thread.
     pub fn verify_frames(store: &Store, frames: Vec<ParsedFrame>) -> Vec<Self> {
         // A peer's later pushes wait behind its batch.
         let is_urgent = |frame: &ParsedFrame| matches!(&frame.message, Ok(Message::Batch(batch)) if batch.origin.lane() == weir_format::Lane::Small);

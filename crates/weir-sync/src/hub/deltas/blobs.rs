@@ -3,8 +3,7 @@
 //! They are forwarded as they are stored, without being decompressed or hashed. The leaf checks them,
 //! and after a failure fetches by id, which finds the damage here.
 
-use weir_format::delta::compose_deltas;
-use weir_format::{Encoding, Id, Record, Reference};
+use weir_format::{Id, Record, Reference};
 use weir_store::{Store, StoreError};
 
 use super::cache::Caches;
@@ -25,20 +24,6 @@ pub(super) fn skip_damage<T>(
         Err(StoreError::Damaged(_)) => Ok(None),
         result => result,
     }
-}
-
-/// Returns the first of `deltas`, each of which is on the next, as one delta on `base`.
-fn compose_chain(deltas: &[Record], base: &Record) -> Option<Record> {
-    let payloads = deltas
-        .iter()
-        .rev()
-        .map(|delta| (&delta.payload[..], delta.content_length as usize));
-    let payload = compose_deltas(base.content_length as usize, payloads)?.into();
-    Some(Record {
-        encoding: Encoding::Delta { base: base.id },
-        payload,
-        ..*deltas.first()?
-    })
 }
 
 /// Returns the records from `id` to a whole one, or to a delta on `end_id`.
@@ -96,7 +81,7 @@ impl BlobEncoder<'_> {
         };
         if let [deltas @ .., root] = &chain[..]
             && deltas.len() > 1
-            && let Some(delta) = compose_chain(deltas, root)
+            && let Some(delta) = Record::compose_chain(deltas, root)
         {
             chain = vec![delta, root.clone()];
         }
@@ -147,7 +132,7 @@ impl BlobEncoder<'_> {
             [.., last] if last.base() == Some(base_id) => self
                 .store
                 .load_record(Reference::blob(base_id))?
-                .and_then(|base| compose_chain(&chain, &base)),
+                .and_then(|base| Record::compose_chain(&chain, &base)),
             _ => None,
         })
     }

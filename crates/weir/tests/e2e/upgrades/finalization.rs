@@ -149,6 +149,11 @@ fn finalize_needs_every_hub_on_this_release_and_older_leaves_keep_working() {
         collect_field(&status["hubs"], "release"),
         [CURRENT_VERSION, CURRENT_VERSION, PREVIOUS_VERSION]
     );
+    let text = build_command(["cluster", "status", "--directory"])
+        .arg(cluster.get_directory())
+        .run()
+        .expect_success();
+    assert_eq!(text.matches("weir 0.5.0 or earlier").count(), 1, "{text}");
     let error = cluster
         .run_cluster_command(&["finalize"])
         .expect_error(1, "incompatible");
