@@ -1,8 +1,9 @@
 //! Copies files from the old store to the new one, so that the hubs send only manifests.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 
-use weir_format::{Id, Kind, Record, Reference};
+use weir_format::{Artifact, Id, Kind, Record, Reference, encode_records};
 use weir_protocol::BranchRule;
 use weir_store::{Presence, Store, StoreError};
 use weir_sync::{Request, list_branch_records};
@@ -79,10 +80,19 @@ pub(super) fn copy_used_files(
     // An older version of a file comes first, so that a delta on it can stay one.
     manifests.sort_unstable();
     let mut copier = ContentCopier::new(old_leaf, new_leaf, context);
+    // The last content at each path, by the path's hash. A collision only makes a delta larger.
+    let (mut last_contents, path_hasher) = (HashMap::new(), RandomState::new());
     for (_, id) in manifests {
-        let manifest = old_store.read_artifact(Reference::manifest(id))?;
-        for reference in manifest.iter().flat_map(|manifest| manifest.references()) {
-            copier.copy_content(reference)?;
+        let Some(Artifact::Manifest(manifest)) =
+            old_store.read_artifact(Reference::manifest(id))?
+        else {
+            continue;
+        };
+        for entry in manifest.entries() {
+            if let Some(file) = entry.file {
+                let previous = last_contents.insert(path_hasher.hash_one(entry.path), file.content);
+                copier.copy_content(file.content, previous)?;
+            }
         }
     }
     copier.write_batch()
@@ -97,7 +107,7 @@ pub(super) fn copy_contents(
 ) -> ApiResult<()> {
     let mut copier = ContentCopier::new(old_leaf, new_leaf, context);
     for reference in references {
-        copier.copy_content(reference)?;
+        copier.copy_content(reference, None)?;
     }
     copier.write_batch()
 }
@@ -128,8 +138,8 @@ impl<'a> ContentCopier<'a> {
             || self.new_leaf.node.store().get_presence(reference)? != Presence::Absent)
     }
 
-    /// Copies a blob, or a chunk list after its chunks.
-    fn copy_content(&mut self, reference: Reference) -> ApiResult<()> {
+    /// Copies a blob, or a chunk list after its chunks. A delta whose base is not copied becomes one on `previous`.
+    fn copy_content(&mut self, reference: Reference, previous: Option<Reference>) -> ApiResult<()> {
         if reference.kind == Kind::Manifest {
             return Ok(());
         }
@@ -138,7 +148,7 @@ impl<'a> ContentCopier<'a> {
         if reference.kind != Kind::Blob {
             let list = ignore_damage(old_store.read_artifact(reference), has_lost_frame)?;
             for chunk in list.iter().flat_map(|list| list.references()) {
-                self.copy_content(chunk)?;
+                self.copy_content(chunk, None)?;
             }
         }
         if self.is_copied(reference)? {
@@ -151,9 +161,20 @@ impl<'a> ContentCopier<'a> {
         };
         if let Some(stored) = old_store.load_record(reference)?
             && let Some(base_id) = stored.base()
-            && self.is_copied(Reference::blob(base_id))?
         {
-            record = stored;
+            if self.is_copied(Reference::blob(base_id))? {
+                record = stored;
+            } else if let Some(base) = previous.filter(|base| base.kind == Kind::Blob)
+                && self.is_copied(base)?
+                && let Some(base_content) =
+                    ignore_damage(old_store.read_blob(base.id), has_lost_frame)?
+            {
+                record = Record::from_artifact_with_base(
+                    &record.decode(&[]).map_err(StoreError::from)?,
+                    base.id,
+                    &base_content,
+                );
+            }
         }
         self.batch_bytes += record.payload.len();
         self.batch_references.insert(reference);
@@ -171,9 +192,9 @@ impl<'a> ContentCopier<'a> {
         }
         self.old_leaf.check_interruption(self.context)?;
         let node = &self.new_leaf.node;
-        let records = node
-            .store()
-            .verify_records(&std::mem::take(&mut self.batch))?;
+        // No other node gets these records, so a delta that makes its chain too long is replaced.
+        let body = encode_records(&std::mem::take(&mut self.batch));
+        let records = node.store().verify_fetched(body, Vec::new())?;
         for request in [Request::InheritContents { records }, Request::Flush] {
             self.new_leaf
                 .wait_until_durable(node.begin_request(request))?;

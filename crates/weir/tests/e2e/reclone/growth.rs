@@ -178,6 +178,47 @@ fn a_kill_during_the_replacement_loses_no_commit_or_edit() {
 }
 
 #[test]
+fn kept_versions_of_a_file_stay_deltas_when_the_versions_between_them_are_dropped() {
+    const FILE_BYTES: usize = 100_000;
+    // More than a baseline chain's length, so that a collapse lets versions be dropped.
+    const VERSION_COUNT: usize = 70;
+    // It exceeds all versions together, and is kept if no hub has acknowledged it by the replacement.
+    const TRIGGER_BYTES: usize = 8_000_000;
+    let cluster = Cluster::start(2);
+    let writer = cluster.clone_agent("writer", &[]);
+    let mut content = generate_bytes("file", FILE_BYTES);
+    writer.write_file("file", &content);
+    writer.commit_and_push("Start");
+    let leaf = cluster.clone_agent("leaf", &SCOPE);
+    set_growth_limit(&leaf, "1 MB");
+    let mut used_versions = Vec::new();
+    for index in 0..VERSION_COUNT {
+        content[index * 1000] ^= 1;
+        writer.write_file("file", &content);
+        let id = writer.commit_and_push("Edit");
+        leaf.run_json(&["pull"]);
+        if index % 33 == 0 {
+            leaf.run_json(&["checkout", &id]);
+            used_versions.push((id, content.clone()));
+        }
+    }
+    leaf.write_file("blob", generate_bytes("blob", TRIGGER_BYTES));
+    leaf.run_json(&["blob", "put", "blob"]);
+    wait_until("the store is replaced", || count_replacements(&leaf) > 0);
+    wait_until_measured(&leaf);
+    let log_bytes: usize = leaf.read_file(".weir/store/initial-size").parse().unwrap();
+    assert!(log_bytes % TRIGGER_BYTES < 2 * FILE_BYTES, "{log_bytes}");
+    cluster.stop();
+    for (id, expected) in used_versions {
+        leaf.run_json(&["checkout", &id]);
+        assert!(
+            fs::read(leaf.directory.join("file")).unwrap() == expected,
+            "{id}"
+        );
+    }
+}
+
+#[test]
 fn the_files_of_the_scope_are_not_downloaded_again() {
     let cluster = Cluster::start(2);
     let writer = cluster.clone_agent("writer", &[]);
