@@ -40,6 +40,26 @@ The writer checks only the files that were absent then, since an earlier batch m
 A scan job may wait for the disk, because other work overtakes it. A verification delays every later batch of its connection. So this check never waits and makes at most 4,096
 lookups, and otherwise the batch keeps whole copies. In the soak, those were under 1 byte a push on each hub.
 
+## What it gains and costs
+
+Commits 8147d28e and 709ac370 ran in turn, three times each, on a quiet machine with 32 cores. Each soak had 80,000 pushes in 20 s.
+
+| | Before | After |
+|---|---|---|
+| Bytes for each push: log, summaries and index | 4,728, 4,846, 4,572 | 3,366, 3,650, 3,534 |
+| Of those, summaries | 1,600, 1,667, 1,529 | 373, 379, 382 |
+| Summaries of a hub that was rebuilt from its peers | 1,587, 1,651, 1,508 | 512, 590, 544 |
+| That hub's rebuild, s | 8.4, 10.5, 8.1 | 8.6, 7.7, 15.6 |
+| Rebuild of the index, s | 4.2, 4.7, 3.1 | 1.7, 1.3, 3.0 |
+| The same with the store's files evicted, s | 4.1, 4.9, 3.2 | 1.5, 1.6, 2.9 |
+| p99 at 833 pushes a second, ms | 4.3, 3.7 | 4.5, 3.7 |
+| Pushes a second of 20,000 offered, three hubs on 8 cores | 18,679, 18,943 | **14,167, 16,989** |
+
+A restart took under 50 ms, with almost nothing to replay. The runs reached their timeout before two of the push measurements and all those of landings.
+
+**Pushes at saturation were 10 to 24% fewer,** and the cause is not measured. The host took more CPU time from those two runs. By the code, the flush's thread now decompresses each manifest and builds its outline,
+and the state machine decodes that outline. Both are serial, and the verification could do both.
+
 ## What went wrong
 
 - **The writer waited for the disk** in 10 of the simulator's first 1,000 seeds (I13). A large manifest's parents had been preloaded by its scan job, which an outline no longer needs. The verification now preloads them.

@@ -74,6 +74,23 @@ The trigger counts from the size of the log after the last replacement. My first
 The first size was also taken during the clone, whose download then counted as growth.
 A test that kills the daemon at random moments found that the old store could stay until the next reclone. A starting daemon now deletes it.
 
+### What a replacement frees
+
+A shared leaf of the fleet seemed to grow by 19 GB a day. We sampled each part of one for 15 minutes, with 60,000 files. Its agents committed, pushed and landed, and made no handoffs. Each column is one run.
+
+| | 500 landings a minute, 13 trees | 2,000, 3 trees |
+|---|---|---|
+| Log, summaries and index, GB a day | 3.1 | 12 |
+| `git-packs` between two rebuilds, GB a day | 15 | 60 |
+| `git-packs`, MB, of which the tree takes 163 | Up to 317 | 162 to 418, with three rebuilds |
+| Each tree's own part of `.git`, MB | About 20, flat | About 20, flat |
+
+So most of that figure is git's packs, which bound themselves. Only the store needs `reclone_after`.
+
+With a limit of 10 MB, a replacement **enlarged** the store. It keeps the last hour's commits and drops the tips between them, so many deltas lost their base and became whole records. A delta at the chain's limit was also stored beside its copy.
+Such a delta is now encoded on the last kept version at its path, and is replaced at the limit. With 6,000 files at 2,000 landings a minute, the log had 103 MB after 9 minutes before, and 67 MB after 10 now, which is about what it has without any replacement.
+So a limit frees space only if it exceeds an hour's growth.
+
 ## Resuming a clone
 
 A clone that was killed could be resumed, but one that timed out deleted its download, so with a short `--timeout` no number of
