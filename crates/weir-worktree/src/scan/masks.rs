@@ -12,6 +12,10 @@ use crate::error::IoContext;
 use crate::index::Index;
 use crate::{Error, Result};
 
+/// For this many paths of a plain tree, a `statx` of each directory is cheaper than the mount table, which takes
+/// 3 ms with 200 mounts (journal/design/release-comparison.md).
+const MAX_PATH_COUNT_WITHOUT_TABLE: usize = 64;
+
 /// Returns the masked files and directories among and above `candidates`.
 pub(crate) fn list_masked_paths(
     scanner: Scanner<'_>,
@@ -44,10 +48,16 @@ pub(crate) fn list_masked_paths(
 /// Fails if one of `paths` is in a masked directory. An update would change the mask, and not the files behind it.
 pub(crate) fn check_is_unmasked<'a>(
     scanner: Scanner<'_>,
-    paths: impl Iterator<Item = &'a [u8]>,
+    paths: impl Iterator<Item = &'a [u8]> + Clone,
 ) -> Result<()> {
-    // Without `/proc`, any directory may be a mount point.
-    let mount_points = scanner.disk.list_mount_points().unwrap_or(Scope::all());
+    let is_small_plain_update = scanner.disk.file_system != FileSystem::MountedTree
+        && paths.clone().nth(MAX_PATH_COUNT_WITHOUT_TABLE).is_none();
+    let mount_points = if is_small_plain_update {
+        Scope::all()
+    } else {
+        // Without `/proc`, any directory may be a mount point.
+        scanner.disk.list_mount_points().unwrap_or(Scope::all())
+    };
     if mount_points.is_empty() {
         return Ok(());
     }

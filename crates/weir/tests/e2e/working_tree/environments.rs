@@ -216,14 +216,19 @@ fn leaves_that_were_copied_with_hard_links_are_independent() {
 
 #[test]
 fn checkout_into_a_masked_directory_is_refused() {
-    let (_cluster, agent) = create_leaf(&[("hidden/file", "base")]);
-    agent.write_file("hidden/added", "new");
-    agent.commit_and_push("Add");
-    agent.run_json(&["checkout", "HEAD~1"]);
-    let script = "mount -t tmpfs tmpfs hidden
-        $WEIR checkout main --json";
-    run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
-    assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
+    // A small update examines each directory, and a large one only those of the mount table.
+    for file_count in [1, 100] {
+        let (_cluster, agent) = create_leaf(&[("hidden/file", "base")]);
+        for index in 0..file_count {
+            agent.write_file(format!("hidden/added-{index}"), "new");
+        }
+        agent.commit_and_push("Add");
+        agent.run_json(&["checkout", "HEAD~1"]);
+        let script = "mount -t tmpfs tmpfs hidden
+            $WEIR checkout main --json";
+        run_script(&agent, &MOUNT_NAMESPACE, script).expect_error(1, "invalid_state");
+        assert_eq!(agent.run_json(&["status"])["changes"], json!([]));
+    }
 }
 
 #[test]
