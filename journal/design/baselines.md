@@ -13,7 +13,7 @@ files and D = 63 that is r = 2: about 1.9 entries written for each one changed.
 ## Options
 
 `history baselines`: 3,000 agents fork from `main`, 20,000 pushes, one in five a landing. The burst is 3,000 forks from the
-parent of the run's largest manifest. docs/performance/history.md has the whole table.
+parent of the run's largest manifest. docs/performance/history.md has the whole table at commit `f3860ee7`.
 
 | Strategy | Mean bytes | Burst | |
 |---|---|---|---|

@@ -127,7 +127,7 @@ With one leaf a machine and 8 worktrees, in ms. Each row is one run.
 
 The highest rate that passed is 100,000 a minute with bounded tasks, and 40,000 with diverging agents. At 50,000 the diverging agents pass 1 s after
 12 s, when each machine makes 8 checkouts of over 1,100 files a second and rebuilds every merge, and its four cores are about 90% busy. A checkout costs about
-100 µs a file, twice its roofline ([history.md](../../docs/performance/history.md#diverging-agents)). With diverging agents any rate reaches that point in the end.
+100 µs a file, twice its roofline (docs/performance/history.md at commit `f3860ee7`). With diverging agents any rate reaches that point in the end.
 
 ## A large push
 

@@ -1,5 +1,5 @@
 //! Times how fast a hub with an empty disk catches up, and what that costs the others' pushes.
-//! docs/performance/catch-up.md has the results.
+//! docs/performance/replication.md has the results.
 
 mod history;
 
