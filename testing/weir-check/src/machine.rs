@@ -17,7 +17,7 @@ use crate::load::api::{Writer, read_archive};
 use crate::load::landing::LandingAgent;
 use crate::load::token::Tokens;
 pub use crate::load::{Phase, Session};
-use crate::load::{backup, duplicate, events};
+use crate::load::{backup, confined, duplicate, events, tip_checks};
 use crate::observer::{Observer, parse_manifest};
 use crate::process::Process;
 use crate::record::{Event, Expectation, Id, Role};
@@ -89,6 +89,9 @@ pub struct ApiOptions {
     /// The rate of complete check-ins
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..))]
     pub pushes_per_minute: u64,
+    /// Once the cluster is finalized, also issue and confine tokens, set a tip check, and pause main
+    #[arg(long = "policy")]
+    pub has_policy_clients: bool,
 }
 
 /// A leaf and its daemon.
@@ -384,7 +387,7 @@ pub fn run_api_clients(
         "operator",
     );
     let backup_directory = &std::path::absolute(&options.backup_directory)?;
-    let tokens = &Tokens::new(session);
+    let (tokens, issued_tokens) = (&Tokens::new(session), &Tokens::new(session));
     let (listed, read) = (&Mutex::new(HashSet::new()), &Mutex::new(HashSet::new()));
     thread::scope(|scope| {
         let backups = scope
@@ -393,6 +396,13 @@ pub fn run_api_clients(
             thread::scope(|scope| {
                 scope.spawn(move || tokens.run_changes(operator, hubs));
                 scope.spawn(move || duplicate::run_duplicates(session, hubs));
+                scope.spawn(move || {
+                    if options.has_policy_clients && wait_until_finalized(session, hubs) {
+                        scope.spawn(move || issued_tokens.run_issued_changes(operator));
+                        scope.spawn(move || confined::run_confined_client(session, operator));
+                        tip_checks::run_tip_checks(session, operator);
+                    }
+                });
                 let interval = 60_000 * WRITER_COUNT / options.pushes_per_minute;
                 for index in 0..WRITER_COUNT {
                     scope.spawn(move || {
@@ -412,8 +422,10 @@ pub fn run_api_clients(
         while session.get_phase() != Phase::Finished {
             for hub in load_hubs(client_config).unwrap_or_default() {
                 if observed.insert(hub.name.clone()) {
-                    let token_hub = hub.clone();
-                    scope.spawn(move || tokens.run_requests(&token_hub));
+                    for tokens in [tokens, issued_tokens] {
+                        let hub = hub.clone();
+                        scope.spawn(move || tokens.run_requests(&hub));
+                    }
                     scope.spawn(move || observe_hub(session, &hub, listed, read));
                 }
             }
@@ -421,6 +433,18 @@ pub fn run_api_clients(
         }
         join_threads(vec![backups, subscriber])
     })
+}
+
+/// Returns false if the load stops first.
+fn wait_until_finalized(session: &Session, hubs: &[Hub]) -> bool {
+    let is_finalized = |hub: &Hub| {
+        hub.get_json("/v1/status")
+            .is_ok_and(|status| status["finalized"] == true)
+    };
+    while session.is_loading() && !hubs.iter().all(is_finalized) {
+        thread::sleep(Duration::from_millis(200));
+    }
+    session.is_loading()
 }
 
 fn observe_hub(

@@ -248,17 +248,7 @@ impl<'a> Observer<'a> {
 
     fn record_tip(&self) -> Response<()> {
         let start = self.session.recorder.get_time();
-        let id = get_field(&self.node.list_branches()?["branches"][0], "tip")?;
-        let node = self.node.get_name().to_owned();
-        self.session.recorder.record_since(
-            start,
-            Event::Tip {
-                node,
-                id,
-                is_confirmed: false,
-            },
-        );
-        Ok(())
+        self.session.record_tips(start, self.node, false)
     }
 
     fn take_snapshot(&self) -> Response<()> {

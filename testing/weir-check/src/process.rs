@@ -1,13 +1,16 @@
-//! Child processes that end with their owner.
+//! The processes that a run starts, pauses and kills.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 
 /// A hub or a leaf's daemon. Dropping it sends SIGKILL.
 pub(crate) struct Process(Child);
@@ -56,5 +59,34 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
+    }
+}
+
+/// A daemon or a mount's server that a command of this run has started.
+pub(crate) struct DetachedProcess(OwnedFd);
+
+impl DetachedProcess {
+    /// Opens the process whose id is in `pid_path`. That id may have been reused, so the process must also have a file
+    /// open below the parent of `leaf_directory`, which is the run's directory.
+    pub(crate) fn find(pid_path: &Path, leaf_directory: &Path) -> Option<Self> {
+        let pid = fs::read_to_string(pid_path).ok()?.trim().parse().ok()?;
+        let descriptor = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
+        let run_directory = leaf_directory.parent()?;
+        let entries = fs::read_dir(format!("/proc/{pid}/fd")).ok()?;
+        let mut paths = entries.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+        (paths.any(|path| path.starts_with(run_directory))).then_some(Self(descriptor))
+    }
+
+    /// Sends a signal.
+    pub(crate) fn send_signal(&self, signal: Signal) -> Result<()> {
+        Ok(pidfd_send_signal(&self.0, signal)?)
+    }
+
+    /// Sends SIGKILL, and waits until the process has ended.
+    pub(crate) fn kill(self) -> Result<()> {
+        // It may have ended by itself.
+        let _ = self.send_signal(Signal::KILL);
+        retry_on_intr(|| poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None))?;
+        Ok(())
     }
 }

@@ -203,6 +203,22 @@ pub enum Expectation {
     ConfirmationNeedsMajority,
     /// After a pull, a leaf has the head that every hub showed before it.
     PulledHead,
+    /// A confined token may do exactly what its branches and paths allow.
+    ConfinedAccess,
+    /// `git status` lists exactly the uncommitted changes.
+    GitStatus,
+    /// A tree of a shared leaf has its checkout with its own edits, and none of another tree.
+    TreeContent,
+}
+
+/// A fault of one process of the shared leaf.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names describe the variants")]
+pub enum ProcessFault {
+    KillDaemon,
+    PauseDaemon,
+    KillMountServer,
+    PauseMountServer,
 }
 
 /// One request or response.
@@ -276,6 +292,29 @@ pub enum Event {
         id: Option<Id>,
         is_confirmed: bool,
     },
+    /// The only client that sets the tip check is about to record a result on the tip `id`.
+    TipCheckSetting { id: Id, has_passed: bool },
+    /// That result was acknowledged.
+    TipCheckSet,
+    /// A node resolved `main@passed`, with `is_confirmed` after a pull that confirmed the tips.
+    PassedTip {
+        node: String,
+        id: Option<Id>,
+        is_confirmed: bool,
+    },
+    /// `main` was paused at `tip`, and is about to be resumed. Meanwhile the pausing token has made `own_landing`.
+    Paused { tip: Id, own_landing: Option<Id> },
+    /// A confined token that may not land `source` is about to request that, and no other token will.
+    ForbiddenLanding { source: Id },
+    /// A tree of the shared leaf checked out manifest `id`, and had the digest `tree`. P3 does not hold for that leaf,
+    /// whose store is replaced.
+    SharedCheckout { node: String, id: Id, tree: Id },
+    /// A tree of the shared leaf reported a commit as durable.
+    SharedCommit { id: Id },
+    /// The shared leaf has replaced its store.
+    Recloned,
+    /// A process of the shared leaf was killed or paused. That explains no failure of another node.
+    SharedLeafFault(ProcessFault),
     /// A leaf reported a commit or merge as durable.
     Committed { node: String, id: Id },
     /// A push was acknowledged. `is_visible` is false for a deferred manifest.
@@ -372,6 +411,7 @@ impl Event {
             | Self::Committed { node, .. }
             | Self::Tree { node, .. }
             | Self::Tip { node, .. }
+            | Self::PassedTip { node, .. }
             | Self::NotShown { node, .. }
             | Self::MissingList { node, .. }
             | Self::Disk { node, .. }

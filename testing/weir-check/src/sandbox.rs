@@ -22,7 +22,7 @@ pub(crate) fn get_token_name(directory: &Path) -> String {
 }
 
 /// The file outlasts the loss of the leaf's disk.
-fn get_token_path(directory: &Path) -> PathBuf {
+pub(crate) fn get_token_path(directory: &Path) -> PathBuf {
     directory.with_extension("token")
 }
 
@@ -64,14 +64,22 @@ pub(crate) fn wait_until_mounted(directory: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Returns the directories in which the leaf's daemon uses its trees that have a token.
+pub(crate) fn list_private_roots(cli: &Cli) -> Result<Vec<PathBuf>> {
+    let mut roots = Vec::new();
+    for entry in fs::read_dir(cli.directory.join(".weir/sandboxes"))
+        .into_iter()
+        .flatten()
+    {
+        roots.extend(Some(entry?.path().join("tree")).filter(|root| root.exists()));
+    }
+    Ok(roots)
+}
+
 /// Removes the mounts of the leaf's trees at `directories`, as a restart of the machine does. The daemon has stopped.
 pub(crate) fn unmount_trees(cli: &Cli, directories: &[PathBuf]) -> Result<()> {
-    let entries = fs::read_dir(cli.directory.join(".weir/sandboxes"));
-    for entry in entries.into_iter().flatten() {
-        let root = entry?.path().join("tree");
-        if root.exists() {
-            cli.run_with_retries(&["-C", &root.display().to_string(), "worktree", "unmount"])?;
-        }
+    for root in list_private_roots(cli)? {
+        cli.run_with_retries(&["-C", &root.display().to_string(), "worktree", "unmount"])?;
     }
     for directory in directories {
         while unmount(directory, UnmountFlags::DETACH).is_ok() {}

@@ -12,7 +12,9 @@ pub(super) fn check_content(history: &History, mainline: &Mainline, report: &mut
     let expected_trees = compute_expected_trees(history, mainline, report);
     let mut compared = HashSet::new();
     for record in &history.records {
-        let Event::Tree { node, id, tree } = &record.event else {
+        let (Event::Tree { node, id, tree } | Event::SharedCheckout { node, id, tree }) =
+            &record.event
+        else {
             continue;
         };
         // The convergence check reports a manifest that no hub listed.

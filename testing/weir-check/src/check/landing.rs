@@ -7,12 +7,33 @@ use super::mainline::Mainline;
 use super::{CONVERGENCE_LIMIT, Report};
 use crate::record::{Event, Record, Role, Time};
 
-/// The times at which some sequence of answers reached a new index of the mainline.
+/// The times at which some sequence of answers reached a new index.
 #[derive(Default)]
-struct Progress(Vec<(Time, usize)>);
+pub(super) struct Progress(Vec<(Time, usize)>);
 
 impl Progress {
-    fn advance(&mut self, time: Time, index: Option<usize>) {
+    /// P3's limit: a hub that lost its disk at `time` gets back at least what every other hub had `shown`.
+    pub(super) fn after_disk_loss(
+        history: &History,
+        shown: &BTreeMap<&String, Self>,
+        time: Time,
+    ) -> Self {
+        let running_hubs = history.nodes.iter().filter(|(_, node)| {
+            node.role == Some(Role::Hub)
+                && node
+                    .listing_starts
+                    .last()
+                    .is_some_and(|&start| start > time)
+        });
+        let indexes = running_hubs
+            .filter_map(|(name, _)| shown.get(name))
+            .map(Self::get_last);
+        let mut progress = Self::default();
+        progress.advance(time, indexes.min().flatten());
+        progress
+    }
+
+    pub(super) fn advance(&mut self, time: Time, index: Option<usize>) {
         if let Some(index) = index
             && Some(index) > self.get_last()
         {
@@ -20,11 +41,11 @@ impl Progress {
         }
     }
 
-    fn get_last(&self) -> Option<usize> {
+    pub(super) fn get_last(&self) -> Option<usize> {
         self.0.last().map(|&(_, index)| index)
     }
 
-    fn get_index_before(&self, history: &History, time: Time) -> Option<usize> {
+    pub(super) fn get_index_before(&self, history: &History, time: Time) -> Option<usize> {
         let count = self
             .0
             .partition_point(|&(end, _)| history.is_before(end, time));
@@ -89,27 +110,11 @@ fn check_tips(
                 progress.advance(record.end, index);
                 committed.advance(record.end, index);
             }
-            // P3's limit: a hub that lost its disk gets back at least what every other hub had.
             Event::Fault {
                 kind,
                 node: Some(node),
             } if kind.is_disk_loss() => {
-                let hubs = history
-                    .nodes
-                    .iter()
-                    .filter(|(_, hub)| hub.role == Some(Role::Hub));
-                let running_hubs = hubs.filter(|(_, hub)| {
-                    hub.listing_starts
-                        .last()
-                        .is_some_and(|&start| start > record.end)
-                });
-                let index = running_hubs
-                    .filter_map(|(name, _)| shown.get(name))
-                    .map(Progress::get_last)
-                    .min()
-                    .flatten();
-                let mut progress = Progress::default();
-                progress.advance(record.end, index);
+                let progress = Progress::after_disk_loss(history, &shown, record.end);
                 shown.insert(node, progress);
             }
             _ => {}

@@ -12,8 +12,10 @@ mod landing;
 #[cfg(test)]
 mod landing_tests;
 mod mainline;
+mod policy;
 mod pull;
 mod pusher;
+mod shared_leaf;
 #[cfg(test)]
 mod tests;
 mod token;
@@ -80,6 +82,8 @@ pub fn check_records(records: Vec<Record>, clock_error: Time) -> Report {
     deferral::check_deferral(&history, &mut report);
     convergence::check_convergence(&history, &mainline, &mut report);
     landing::check_landings(&history, &mainline, &mut report);
+    policy::check_policy(&history, &mainline, &mut report);
+    shared_leaf::check_shared_leaf(&history, &mut report);
     pull::check_pulls(&history, &mut report);
     pusher::check_pushers(&history, &mut report);
     token::check_tokens(&history, &mut report);
@@ -111,6 +115,9 @@ fn check_responses(history: &History, report: &mut Report) {
                 Expectation::LandingNeedsMajority => "P6.landed_without_majority",
                 Expectation::ConfirmationNeedsMajority => "P6.confirmed_without_majority",
                 Expectation::PulledHead => "interface.incomplete_pull",
+                Expectation::ConfinedAccess => "token.not_confined",
+                Expectation::GitStatus => "I14.wrong_status",
+                Expectation::TreeContent => "I15.wrong_tree",
             };
             report.add_violation(
                 check,

@@ -24,6 +24,8 @@ pub(crate) struct Cli {
     /// The node that the commands act on.
     pub node: String,
     pub author: String,
+    /// Whether commands run under bubblewrap, and see only this directory and the system's programs.
+    pub is_sandboxed: bool,
 }
 
 impl Cli {
@@ -33,17 +35,35 @@ impl Cli {
             directory: directory.to_owned(),
             node: node.to_owned(),
             author: node.to_owned(),
+            is_sandboxed: false,
         }
     }
 
     /// Builds a command without running it.
     pub(crate) fn build_command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(&self.binary);
-        command
-            .current_dir(&self.directory)
-            .args(arguments)
-            .env("WEIR_AUTHOR", &self.author);
+        let mut command = self.build_program_command(&self.binary);
+        command.args(arguments).env("WEIR_AUTHOR", &self.author);
         command.env_remove("WEIR_TOKEN");
+        command
+    }
+
+    /// Builds a command that runs `program` in the directory.
+    pub(crate) fn build_program_command(&self, program: &Path) -> Command {
+        if !self.is_sandboxed {
+            let mut command = Command::new(program);
+            command.current_dir(&self.directory);
+            return command;
+        }
+        let mut command = Command::new("bwrap");
+        command.args(["--unshare-all", "--die-with-parent", "--cap-drop", "ALL"]);
+        command.args(["--uid", "4000", "--gid", "4000"]);
+        for path in ["/usr", "/bin", "/lib", "/lib64"] {
+            command.args(["--ro-bind-try", path, path]);
+        }
+        command.args(["--proc", "/proc", "--dev", "/dev", "--tmpfs", "/tmp"]);
+        command.arg("--ro-bind").args([&self.binary, &self.binary]);
+        command.arg("--bind").arg(&self.directory).arg("/task");
+        command.args(["--chdir", "/task"]).arg(program);
         command
     }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::Value;
+use ureq::RequestBuilder;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::typestate::WithBody;
 
 use super::{Failure, List, Node, Response};
 
@@ -92,14 +94,6 @@ fn read_body(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) ->
 }
 
 impl Hub {
-    /// Returns a client of the same hub that presents `token`.
-    pub(crate) fn clone_with_token(&self, token: &str) -> Self {
-        Self {
-            authorization: format!("Bearer {token}"),
-            ..self.clone()
-        }
-    }
-
     /// Sends a GET request and returns the body.
     pub(crate) fn get_bytes(&self, path: &str) -> Response<Vec<u8>> {
         let request = self.agent.get(format!("{}{path}", self.url));
@@ -132,12 +126,18 @@ impl Hub {
 
     /// Sends a POST request with a JSON body.
     pub(crate) fn post_json(&self, path: &str, body: &Value) -> Response {
-        let request = self
-            .agent
-            .post(format!("{}{path}", self.url))
-            .content_type("application/json");
+        self.send_json(self.agent.post(format!("{}{path}", self.url)), body)
+    }
+
+    /// Sends a PUT request with a JSON body.
+    pub(crate) fn put_json(&self, path: &str, body: &Value) -> Response {
+        self.send_json(self.agent.put(format!("{}{path}", self.url)), body)
+    }
+
+    fn send_json(&self, request: RequestBuilder<WithBody>, body: &Value) -> Response {
         parse_json(&read_body(
             request
+                .content_type("application/json")
                 .header("Authorization", &self.authorization)
                 .send(body.to_string()),
         )?)

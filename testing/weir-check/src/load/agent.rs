@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use super::Session;
 use super::api::Writer;
-use super::edit::{edit_tree, overwrite_byte};
+use super::edit::{WriteMethod, edit_tree, overwrite_byte};
 use crate::client::{Cli, Hub, List, Node, Response, get_field};
 use crate::record::{Event, Id, Time};
 use crate::tree::{STORM_PREFIX, STORM_WIDTH, Tree, format_storm_message};
@@ -209,7 +209,12 @@ impl<'a> Agent<'a> {
         tree.write_changes(&previous, &self.cli.directory)?;
         let mut overwrite = None;
         if self.random.random_ratio(1, 4) {
-            overwrite = overwrite_byte(&mut tree, &self.cli.directory, &mut self.random)?;
+            overwrite = overwrite_byte(
+                &mut tree,
+                &self.cli.directory,
+                &WriteMethod::ALL,
+                &mut self.random,
+            )?;
         }
         let label = overwrite
             .as_ref()

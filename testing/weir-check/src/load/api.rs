@@ -17,12 +17,17 @@ const RETRY_DELAY_MILLISECONDS: Time = 100;
 /// The length of a baseline chain, after which a writer starts again from the root.
 const MAX_CHAIN_LENGTH: usize = 40;
 
-fn build_manifest(parent: Option<&str>, branch: &str, message: &str, entries: Vec<Value>) -> Value {
+pub(super) fn build_manifest(
+    parent: Option<&str>,
+    branch: &str,
+    message: &str,
+    entries: Vec<Value>,
+) -> Value {
     json!({"parents": parent.as_slice(), "baseline": parent, "branch": branch, "author": "checker",
            "time": "2027-01-08T09:30:00Z", "message": message, "entries": entries})
 }
 
-fn build_entry(tree: &Tree, path: &str) -> Value {
+pub(super) fn build_entry(tree: &Tree, path: &str) -> Value {
     json!({"path": path, "mode": "file", "text": String::from_utf8_lossy(&tree.0[path].1)})
 }
 
@@ -86,7 +91,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Pushes a manifest and returns its id and the acknowledging hubs.
-    fn push_manifest(&mut self, manifest: &Value) -> Option<(String, Vec<String>)> {
+    pub(super) fn push_manifest(&mut self, manifest: &Value) -> Option<(String, Vec<String>)> {
         let session = self.session;
         self.post_with_retries("/v1/manifests", manifest, |start, response| {
             let is_visible = response["state"] == "visible";
@@ -174,9 +179,19 @@ impl<'a> Writer<'a> {
         let (mut tree, path) = (Tree::build_root(), "large.txt");
         let words = (0..byte_count / 16).map(|_| format!("{:016x}", self.random.random::<u64>()));
         tree.set_file(path.to_owned(), words.collect());
-        let entries = vec![build_entry(&tree, path)];
+        self.push_tree(root, &tree)
+    }
+
+    /// Pushes a check-in on the root manifest with the files that `tree` adds to it.
+    pub(crate) fn push_tree(&mut self, root: &str, tree: &Tree) -> Option<String> {
+        let root_tree = Tree::build_root();
+        let paths = tree
+            .0
+            .keys()
+            .filter(|path| !root_tree.0.contains_key(*path));
+        let entries = paths.map(|path| build_entry(tree, path)).collect();
         let manifest = build_manifest(Some(root), &self.name, &self.name, entries);
-        self.record_intent(&manifest, &tree);
+        self.record_intent(&manifest, tree);
         Some(self.push_manifest(&manifest)?.0)
     }
 

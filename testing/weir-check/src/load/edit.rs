@@ -26,6 +26,15 @@ pub(super) enum WriteMethod {
     Mapping,
 }
 
+impl WriteMethod {
+    pub(super) const ALL: [Self; 4] = [
+        Self::KeepModificationTime,
+        Self::Rename,
+        Self::HardLink,
+        Self::Mapping,
+    ];
+}
+
 /// Changes a few lines of up to three files, and sometimes adds, deletes, renames or retypes one.
 pub(super) fn edit_tree(
     previous: &Tree,
@@ -75,6 +84,7 @@ pub(super) fn edit_tree(
 pub(super) fn overwrite_byte(
     tree: &mut Tree,
     directory: &Path,
+    methods: &[WriteMethod],
     random: &mut ChaCha8Rng,
 ) -> Result<Option<(WriteMethod, Option<MmapMut>)>> {
     use WriteMethod::*;
@@ -93,9 +103,7 @@ pub(super) fn overwrite_byte(
     let path = directory.join(path);
     let _ = fs::remove_file(&outside_path);
     let open_file = |path: &Path| File::options().read(true).write(true).open(path);
-    let method = *[KeepModificationTime, Rename, HardLink, Mapping]
-        .choose(random)
-        .expect("the array has elements");
+    let method = *methods.choose(random).expect("methods has elements");
     let mut mapping = None;
     match method {
         KeepModificationTime => {

@@ -21,6 +21,7 @@ const RETRY_DELAY_MILLISECONDS: Time = 100;
 /// The longest time between two tasks, and between a task's checkout and its commit.
 const MAX_PAUSE_MILLISECONDS: Time = 600;
 const CONFLICT_CODE: &str = "merge_conflict";
+const PAUSE_REASON: &str = "has paused the landings";
 
 /// Why a task ended early.
 enum Interruption {
@@ -130,7 +131,11 @@ impl<'a> LandingAgent<'a> {
                 let start = self.session.recorder.get_time();
                 let document = self.commit_edit(&["--push"])?;
                 let source = self.record_push(&document)?;
+                let is_paused = document["landings"][0]["reason"]
+                    .as_str()
+                    .is_some_and(|reason| reason.contains(PAUSE_REASON));
                 match document["landed"].as_bool() {
+                    Some(false) if is_paused => self.land(source)?,
                     Some(true) => {
                         self.record_landing(start, source, self.get_field(&document, "landing_id")?)
                     }

@@ -22,7 +22,7 @@ use crate::damage::{Damage, damage_store};
 use crate::disk::{record_disk, verify_disk};
 use crate::load::api::Writer;
 use crate::machine::{RELAY_CLIENT_INDEX, Session, join_threads};
-use crate::process::Process;
+use crate::process::{DetachedProcess, Process};
 use crate::record::{Event, Fault};
 
 const LEAF_KILL_COUNT: usize = 6;
@@ -57,6 +57,21 @@ pub(super) const NODE_FAULTS: &[InjectFault] = &[
     |injector| injector.kill_relay(),
     |injector| injector.pause_leaf(),
     |injector| injector.fail_leaf_disks(),
+];
+
+/// The faults of random nodes between the steps of an upgrade. None replaces a member or restarts the leaves' clients.
+pub(super) const UPGRADE_FAULTS: &[InjectFault] = &[
+    |injector| injector.kill_hub().map(drop),
+    |injector| injector.kill_hubs(&Vec::from_iter(0..injector.cluster.hubs.len())),
+    |injector| injector.restart_two_hubs(),
+    |injector| injector.pause_hub(),
+    |injector| injector.empty_hub_disk(),
+    |injector| injector.roll_back_hub(),
+    |injector| injector.roll_back_isolated_hub(Outage::Kill, PeerReturn::WithHub),
+    |injector| injector.lose_disk_of_pair(DiskLoss::Empty),
+    |injector| injector.lose_disk_of_pair(DiskLoss::OldData),
+    |injector| injector.kill_leaf(),
+    |injector| injector.kill_all_leaves(),
 ];
 
 /// Injects faults into a running cluster and its leaves.
@@ -301,15 +316,19 @@ impl Injector<'_> {
         Ok(())
     }
 
-    fn kill_daemon(&self, index: usize) {
+    fn kill_daemon(&self, index: usize) -> Result<()> {
         let leaf = &self.leaves.machine.leaves[index];
         self.record_fault(Fault::Kill, &leaf.cli.node);
         *leaf.daemon.lock() = None;
+        // An upgrade or a mount's server may have started another.
+        let directory = &leaf.cli.directory;
+        DetachedProcess::find(&directory.join(".weir/daemon.pid"), directory)
+            .map_or(Ok(()), DetachedProcess::kill)
     }
 
     fn kill_leaf(&mut self) -> Result<()> {
         let index = self.choose_leaf();
-        self.kill_daemon(index);
+        self.kill_daemon(index)?;
         sleep_randomly(&mut self.random);
         self.leaves.machine.leaves[index].start_daemon()
     }
@@ -318,7 +337,7 @@ impl Injector<'_> {
     fn kill_all_leaves(&mut self) -> Result<()> {
         let leaf_count = self.leaves.machine.leaves.len();
         for index in (0..leaf_count).cycle().take(leaf_count * LEAF_KILL_COUNT) {
-            self.kill_daemon(index);
+            self.kill_daemon(index)?;
             self.leaves.machine.leaves[index].start_daemon()?;
             thread::sleep(Duration::from_millis(self.random.random_range(0..150)));
         }
@@ -331,7 +350,7 @@ impl Injector<'_> {
         let Some(client) = machine.leaves.get(RELAY_CLIENT_INDEX) else {
             return Ok(());
         };
-        self.kill_daemon(0);
+        self.kill_daemon(0)?;
         let hubs = load_hubs(&self.cluster.get_client_config())?;
         let name = format!("relay-{:x}", self.random.random::<u64>());
         let id = Writer::new(self.session, &hubs, &name).push_child(&machine.root);

@@ -25,6 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct LocalHub {
     pub name: String,
     pub process: Option<Process>,
+    /// The binary of its next start.
+    pub binary: PathBuf,
 }
 
 /// A cluster's directory and its members.
@@ -132,6 +134,7 @@ impl LocalCluster {
         self.hubs.push(LocalHub {
             name: name.clone(),
             process: None,
+            binary: self.cli.binary.clone(),
         });
         Ok(format!("{name}={}", find_address()?))
     }
@@ -139,8 +142,10 @@ impl LocalCluster {
     /// Starts a hub, unless it runs.
     pub(super) fn start_hub(&mut self, index: usize) -> Result<()> {
         if self.hubs[index].process.is_none() {
-            let mut command = self.cli.build_command(&["hub", "--config"]);
-            command.arg(self.get_path(index, "toml"));
+            let mut command = self.cli.build_program_command(&self.hubs[index].binary);
+            command
+                .args(["hub", "--config"])
+                .arg(self.get_path(index, "toml"));
             self.hubs[index].process =
                 Some(Process::spawn(&mut command, &self.get_path(index, "log"))?);
         }

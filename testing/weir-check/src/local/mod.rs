@@ -7,6 +7,7 @@ mod leaves;
 mod outage;
 mod probes;
 mod proxy;
+mod shared_leaf;
 mod upgrade;
 
 use std::fs;
@@ -20,6 +21,7 @@ use hubs::LocalCluster;
 use leader::LEADER_FAULTS;
 use leaves::LocalLeaves;
 use probes::PROBE_FAULTS;
+use shared_leaf::SharedLeaf;
 pub use upgrade::{TimeSummary, UpgradeOptions, UpgradeReport, run_upgrade};
 
 use crate::check::{CONVERGENCE_LIMIT, Report, check_records};
@@ -34,6 +36,9 @@ pub struct LocalOptions {
     #[command(flatten)]
     /// The leaves and their load
     pub leaves: LeafOptions,
+    /// Add a leaf with sandboxes and mounted trees whose daemon and mounts keep failing. It needs git and bwrap
+    #[arg(long = "shared-leaf")]
+    pub has_shared_leaf: bool,
     /// The number of hubs
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(3..))]
     pub hub_count: u64,
@@ -89,8 +94,13 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
         binary: cluster.cli.binary.clone(),
         backup_directory: directory.join("backup"),
         pushes_per_minute: options.leaves.commits_per_minute,
+        has_policy_clients: true,
     };
+    let shared_leaf = (options.has_shared_leaf)
+        .then(|| SharedLeaf::create(session, &cluster.cli, &leaves.machine.root))
+        .transpose()?;
     thread::scope(|scope| {
+        let shared_leaf = scope.spawn(|| shared_leaf.map_or(Ok(()), |leaf| leaf.run()));
         let api_clients = scope.spawn(|| run_api_clients(session, client_config, api_options));
         thread::sleep(Duration::from_secs(1));
         let mut run_rounds = |name: &str, fault_lists: &[&[InjectFault]]| {
@@ -115,7 +125,7 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
         session.set_phase(Phase::Finished);
         outcome
             .and(leaves.stop())
-            .and(join_threads(vec![api_clients]))
+            .and(join_threads(vec![api_clients, shared_leaf]))
     })?;
     verify_hubs(session, &cluster)?;
     Ok(check_records(read_records(&records_directory)?, 0))

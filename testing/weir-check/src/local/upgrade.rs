@@ -8,10 +8,15 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::faults::{InjectFault, Injector, UPGRADE_FAULTS};
 use super::hubs::LocalCluster;
+use super::leader::LEADER_FAULTS;
 use super::leaves::LocalLeaves;
 use super::{verify_hubs, wait_for_convergence};
 use crate::check::{CONVERGENCE_LIMIT, Report, check_records};
@@ -35,6 +40,8 @@ const SANDBOX_LEAF: usize = 6;
 /// The leaves of each timed agent's writer and reader, and whether the reader's tree may be a mounted one.
 const HANDOFFS: [(usize, usize, bool); 4] =
     [(0, 6, true), (5, 1, false), (1, 5, true), (6, 0, false)];
+/// The range of the delay between the start of `cluster finalize` and the kill of a hub.
+const MAX_FINALIZATION_MILLISECONDS: u64 = 100;
 /// The time under load after each step.
 const STEP_DURATION: Duration = Duration::from_millis(1000);
 
@@ -53,7 +60,10 @@ pub struct UpgradeOptions {
     /// Make every other working tree a mounted one
     #[arg(long = "mount")]
     pub has_mounted_trees: bool,
-    /// The seed of the workload
+    /// Inject faults between the steps, instead of timing agents that tolerate no failure
+    #[arg(long = "faults")]
+    pub has_faults: bool,
+    /// The seed of the workload and of the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -66,10 +76,10 @@ pub struct UpgradeReport {
     pub history: Report,
     /// The commands of the previous release that a replaced daemon asked to run again.
     pub interrupted_command_count: u64,
-    /// From the start of `commit --push` until `checkout` has returned on another leaf.
-    pub handoffs: TimeSummary,
+    /// From the start of `commit --push` until `checkout` has returned on another leaf. A run with faults times nothing.
+    pub handoffs: Option<TimeSummary>,
     /// The durations of `land`.
-    pub landings: TimeSummary,
+    pub landings: Option<TimeSummary>,
 }
 
 /// The distribution of one operation's durations.
@@ -126,11 +136,14 @@ impl Installer {
 struct Upgrade<'a> {
     session: &'a Session,
     cluster: &'a mut LocalCluster,
-    leaves: &'a LocalLeaves,
+    leaves: &'a mut LocalLeaves,
     /// The command line that changes tokens and takes backups meanwhile.
     operator: &'a Cli,
     previous: &'a Installer,
     current: &'a Installer,
+    /// The faults that are still to come.
+    faults: Vec<InjectFault>,
+    random: ChaCha8Rng,
 }
 
 impl Upgrade<'_> {
@@ -143,17 +156,34 @@ impl Upgrade<'_> {
         for release in [self.current, self.previous, self.current] {
             for index in 0..HUB_COUNT {
                 self.restart_hub(index, release)?;
+                self.inject_faults(1)?;
             }
         }
         ensure!(
             self.run_cluster_command("status")?["finalized"] == false,
             "the cluster has finalized itself"
         );
+        let operator = self.operator;
+        let finalization = thread::scope(|scope| {
+            let finalize =
+                || operator.run_with_retries(&["cluster", "finalize", "--directory", "."]);
+            let finalization = scope.spawn(finalize);
+            if !self.faults.is_empty() {
+                thread::sleep(Duration::from_millis(
+                    self.random.random_range(0..MAX_FINALIZATION_MILLISECONDS),
+                ));
+                self.run_fault(|injector| injector.kill_hub().map(drop))?;
+            }
+            finalization
+                .join()
+                .map_err(|_| anyhow!("the finalization panicked"))?
+        })?;
         ensure!(
-            self.run_cluster_command("finalize")?["finalized"] == true,
+            finalization["finalized"] == true,
             "the cluster is not finalized"
         );
         thread::sleep(STEP_DURATION);
+        self.inject_faults(usize::MAX)?;
         let sandbox_leaf = &self.leaves.machine.leaves[SANDBOX_LEAF].cli;
         let host = Cli {
             binary: self.current.binary.clone(),
@@ -171,6 +201,27 @@ impl Upgrade<'_> {
             "the leaves by release are {counts}"
         );
         Ok(())
+    }
+
+    /// Injects up to `count` of the remaining faults.
+    fn inject_faults(&mut self, count: usize) -> Result<()> {
+        let faults = self
+            .faults
+            .split_off(self.faults.len().saturating_sub(count));
+        faults
+            .into_iter()
+            .try_for_each(|fault| self.run_fault(fault))
+    }
+
+    fn run_fault(&mut self, fault: InjectFault) -> Result<()> {
+        let mut injector = Injector {
+            session: self.session,
+            cluster: self.cluster,
+            leaves: self.leaves,
+            random: ChaCha8Rng::from_rng(&mut self.random),
+        };
+        injector.run_round(&[fault])?;
+        self.run_cluster_command("wait").map(drop)
     }
 
     /// Replaces the leaf's binary. The next command of any of its agents restarts the daemon.
@@ -205,7 +256,7 @@ impl Upgrade<'_> {
             .terminate(Duration::from_millis(CONVERGENCE_LIMIT))
             .with_context(|| name.clone())?;
         record_disk(recorder, &name, &self.cluster.get_path(index, "data"))?;
-        self.cluster.cli.binary.clone_from(&release.binary);
+        self.cluster.hubs[index].binary.clone_from(&release.binary);
         self.cluster.start_hub(index)?;
         let status = self.run_cluster_command("wait")?;
         ensure!(
@@ -328,22 +379,32 @@ pub fn run_upgrade(options: UpgradeOptions) -> Result<UpgradeReport> {
         binary: operator.binary.clone(),
         backup_directory: directory.join("backup"),
         pushes_per_minute: leaf_options.commits_per_minute,
+        has_policy_clients: options.has_faults,
     };
     let mut leaves = LocalLeaves::start(leaf_options, client_config.clone(), options.seed)?;
     let outcome = thread::scope(|scope| {
         let api_clients = scope.spawn(|| run_api_clients(session, client_config, api_options));
         let mut run_load = || {
             cluster.wait_for_landings(0)?;
-            let agents = create_agents(session, &leaves, &options)?;
+            let (mut agents, mut faults) = (Vec::new(), Vec::new());
+            let mut random = session.create_random("faults");
+            if options.has_faults {
+                faults = [LEADER_FAULTS, UPGRADE_FAULTS].concat();
+                faults.shuffle(&mut random);
+            } else {
+                agents = create_agents(session, &leaves, &options)?;
+            }
             let threads =
                 Vec::from_iter(agents.into_iter().map(|agent| scope.spawn(|| agent.run())));
             Upgrade {
                 session,
                 cluster: &mut cluster,
-                leaves: &leaves,
+                leaves: &mut leaves,
                 operator,
                 previous,
                 current,
+                faults,
+                random,
             }
             .run_steps()?;
             session.set_phase(Phase::Settling);
@@ -372,23 +433,19 @@ pub fn run_upgrade(options: UpgradeOptions) -> Result<UpgradeReport> {
     let times = outcome?;
     stop_outcome?;
     verify_hubs(session, &cluster)?;
+    let summarize = |get_durations: fn(&TaskTimes) -> &[Duration]| {
+        let durations = times.iter().flat_map(get_durations).copied().collect();
+        (!options.has_faults)
+            .then(|| TimeSummary::new(durations))
+            .transpose()
+    };
     Ok(UpgradeReport {
         history: check_records(read_records(&records_directory)?, 0),
         interrupted_command_count: times
             .iter()
             .map(|times| times.interrupted_command_count)
             .sum(),
-        handoffs: TimeSummary::new(
-            times
-                .iter()
-                .flat_map(|times| times.handoffs.clone())
-                .collect(),
-        )?,
-        landings: TimeSummary::new(
-            times
-                .iter()
-                .flat_map(|times| times.landings.clone())
-                .collect(),
-        )?,
+        handoffs: summarize(|times| &times.handoffs)?,
+        landings: summarize(|times| &times.landings)?,
     })
 }

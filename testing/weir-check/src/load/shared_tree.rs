@@ -1,0 +1,392 @@
+//! An agent in one tree of the shared leaf. After each step it compares the files and `git status` with its own model.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use memmap2::MmapMut;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+
+use super::agent::COMMAND_TIMEOUT_SECONDS;
+use super::edit::{WriteMethod, edit_tree, overwrite_byte};
+use super::{Phase, Session};
+use crate::client::{Cli, Response, get_field};
+use crate::landing_files::{LandingFiles, MAIN_BRANCH};
+use crate::record::{Event, Expectation, Id, Time};
+use crate::tree::{Mode, Tree};
+
+/// The directory of the files that a search reads. There are enough of them to start passthrough.
+pub(crate) const SEARCHED_DIRECTORY: &str = "searched/";
+const MAX_PAUSE_MILLISECONDS: Time = 120;
+const MAX_EDIT_COUNT: usize = 5;
+const LARGE_FILE_INTERVAL: u32 = 100_000;
+/// Plain git also misses an edit that keeps the size and the mtime, within the second of the last one.
+const WRITE_METHODS: [WriteMethod; 3] = [
+    WriteMethod::Rename,
+    WriteMethod::HardLink,
+    WriteMethod::Mapping,
+];
+/// What a command may report if its tree's mount dies under it. bubblewrap prints no document.
+const DEAD_MOUNT_CODES: [&str; 3] = ["io", "spawn", "malformed_response"];
+
+/// A tree of the shared leaf.
+pub(crate) struct SharedTree {
+    pub cli: Cli,
+    /// Its agent's file on `main` has this key, and its branches this prefix.
+    pub name: String,
+    /// Counts each kill of the mount's server and each new mount, so it is odd while there is none.
+    pub mount_generation: AtomicU64,
+}
+
+impl SharedTree {
+    /// Runs `operation`, and also returns whether the tree kept its mount meanwhile.
+    fn run_on_mount<T>(&self, operation: impl FnOnce() -> T) -> (T, bool) {
+        let generation = self.mount_generation.load(Ordering::SeqCst);
+        let value = operation();
+        let is_unchanged = self.mount_generation.load(Ordering::SeqCst) == generation;
+        (value, is_unchanged && generation.is_multiple_of(2))
+    }
+}
+
+pub(crate) struct SharedAgent<'a> {
+    pub session: &'a Session,
+    pub tree: &'a SharedTree,
+    /// The commit with the searched files, and the latest pushed commits of all trees.
+    pub handoffs: &'a Mutex<Vec<String>>,
+    pub random: ChaCha8Rng,
+}
+
+/// Returns the lines of `git status --porcelain` for the changes from `base` to `tree`.
+fn list_changes(base: &Tree, tree: &Tree, lists_all_files: bool) -> BTreeSet<String> {
+    let is_tracked = |prefix: &str| base.0.keys().any(|path| path.starts_with(prefix));
+    let describe_change = |path: &String| match (base.0.get(path), tree.0.get(path)) {
+        (old, new) if old == new => None,
+        (_, None) => Some(format!(" D {path}")),
+        (Some(old), Some(new)) if (old.0 == Mode::Symlink) != (new.0 == Mode::Symlink) => {
+            Some(format!(" T {path}"))
+        }
+        (Some(_), _) => Some(format!(" M {path}")),
+        (None, _) => {
+            let mut directories = path.match_indices('/').map(|(index, _)| &path[..=index]);
+            let directory =
+                directories.find(|directory| !lists_all_files && !is_tracked(directory));
+            Some(format!("?? {}", directory.unwrap_or(path)))
+        }
+    };
+    base.0
+        .keys()
+        .chain(tree.0.keys())
+        .filter_map(describe_change)
+        .collect()
+}
+
+/// Opens every searched file, and then changes one of the last while that is still open.
+fn edit_after_search(tree: &mut Tree, directory: &Path, random: &mut ChaCha8Rng) -> Result<()> {
+    let paths = tree
+        .0
+        .keys()
+        .filter(|path| path.starts_with(SEARCHED_DIRECTORY));
+    let paths = Vec::from_iter(paths.cloned());
+    let Some(path) = paths[paths.len().saturating_sub(8)..].choose(random) else {
+        return Ok(());
+    };
+    let search = || -> Result<File> {
+        for other in paths.iter().filter(|other| *other != path) {
+            fs::read(directory.join(other))?;
+        }
+        Ok(File::open(directory.join(path))?)
+    };
+    // Only a thread that has edited nothing gets passthrough.
+    let reader = thread::scope(|scope| scope.spawn(search).join())
+        .map_err(|_| anyhow!("a search panicked"))??;
+    let open_file = |path: &Path| File::options().read(true).write(true).open(path);
+    let descriptor_path = format!("/proc/self/fd/{}", reader.as_raw_fd());
+    let mut file = match random
+        .random::<bool>()
+        .then(|| open_file(descriptor_path.as_ref()))
+    {
+        Some(Err(error)) if error.kind() != ErrorKind::StaleNetworkFileHandle => Err(error),
+        Some(Ok(file)) => Ok(file),
+        _ => open_file(&directory.join(path)),
+    }?;
+    let content = &mut tree.0.get_mut(path).expect("path is of the tree").1;
+    let offset = random.random_range(1..content.len());
+    match random.random_range(0..3) {
+        0 => {
+            content[offset] ^= 1;
+            file.write_all_at(&content[offset..=offset], offset as u64)?;
+        }
+        1 => {
+            content[offset] ^= 1;
+            // SAFETY: only this agent changes the file. The mapping is of the server's backing file, and outlives it.
+            let mut mapping = unsafe { MmapMut::map_mut(&file)? };
+            mapping[offset] = content[offset];
+        }
+        _ => {
+            content.rotate_left(offset);
+            file.set_len(0)?;
+            file.write_all(content)?;
+        }
+    }
+    Ok(())
+}
+
+impl SharedAgent<'_> {
+    /// Works until the load stops.
+    pub(crate) fn run(&mut self) {
+        while self.pause().is_some() {
+            let branch = format!("{}/{:x}", self.tree.name, self.random.random::<u64>());
+            match self.random.random_range(0..8) {
+                0 => self.check_out_passed_tip(&branch),
+                1 => self.land_task(&branch),
+                _ => self.continue_handoff(&branch),
+            };
+        }
+    }
+
+    /// Returns `None` once the load has stopped, as every step does. So does one that has recorded a violation.
+    fn pause(&mut self) -> Option<()> {
+        let delay = self.random.random_range(0..MAX_PAUSE_MILLISECONDS);
+        let end = self.session.recorder.get_time() + delay;
+        self.session.sleep_until(end).then_some(())
+    }
+
+    fn check_out_passed_tip(&mut self, branch: &str) -> Option<()> {
+        let (session, cli) = (self.session, &self.tree.cli);
+        let start = session.recorder.get_time();
+        let is_confirmed = self.run_command(&["pull"])?["tips_confirmed"] == true;
+        // A failure of this query shows in the next command.
+        let _ = session.record_tips(start, cli, is_confirmed);
+        // The checkout would wait for the first result.
+        self.run_command(&["branch", "list"])?["branches"][0]["passed_tip"].as_str()?;
+        let (id, _) = self.check_out(&format!("{MAIN_BRANCH}@passed"), branch)?;
+        let event = Event::PassedTip {
+            node: cli.node.clone(),
+            id: Some(id),
+            is_confirmed,
+        };
+        session.recorder.record_since(start, event);
+        Some(())
+    }
+
+    fn land_task(&mut self, branch: &str) -> Option<()> {
+        let recorder = &self.session.recorder;
+        let (_, base) = self.check_out(MAIN_BRANCH, branch)?;
+        let mut files = LandingFiles::parse_tree(&base);
+        files.0.insert(self.tree.name.clone(), branch.to_owned());
+        let tree = files.build_tree();
+        self.write_tree(&tree)?;
+        self.compare_tree(&base, &tree)?;
+        let message = branch.to_owned();
+        recorder.record_event(Event::LandingIntent { message, files });
+        let source = self.get_id(&self.run_command(&["commit", "-m", branch])?)?;
+        recorder.record_event(Event::SharedCommit { id: source });
+        let start = recorder.get_time();
+        let id = self.get_id(&self.run_command(&["land"])?)?;
+        recorder.record_since(start, Event::Landed { source, id });
+        Some(())
+    }
+
+    /// Edits a commit of any tree, and commits that. Half of the commits are left to the daemon's background push.
+    fn continue_handoff(&mut self, branch: &str) -> Option<()> {
+        let recorder = &self.session.recorder;
+        let revision = self.handoffs.lock().choose(&mut self.random)?.clone();
+        let (_, base) = self.check_out(&revision, branch)?;
+        let mut tree = base.clone();
+        for _ in 0..self.random.random_range(1..=MAX_EDIT_COUNT) {
+            self.pause()?;
+            self.edit_files(&mut tree)?;
+            self.pause()?;
+            self.compare_tree(&base, &tree)?;
+        }
+        if tree.0 == base.0 {
+            return Some(());
+        }
+        if self.tree.cli.is_sandboxed && self.random.random_ratio(1, 8) {
+            let other_branch = format!("other-{branch}");
+            self.expect_refusal(&["commit", "-m", "forbidden", "--branch", &other_branch])?;
+        }
+        recorder.record_event(Event::Intent {
+            message: branch.to_owned(),
+            tree: tree.compute_digest(),
+        });
+        let (start, should_push) = (recorder.get_time(), self.random.random());
+        let push_option = bool::then_some(should_push, "--push");
+        let document =
+            self.run_command(&[&["commit", "-m", branch], push_option.as_slice()].concat())?;
+        let id = self.get_id(&document)?;
+        recorder.record_event(Event::SharedCommit { id });
+        if should_push {
+            let response = self
+                .session
+                .record_acknowledgement(start, id, &document, true);
+            self.session
+                .expect_success(&self.tree.name, "commit", response)?;
+            let mut handoffs = self.handoffs.lock();
+            handoffs.truncate(4);
+            handoffs.insert(1, document["id"].as_str()?.to_owned());
+        }
+        self.compare_tree(&tree, &tree)?;
+        if self.tree.cli.is_sandboxed && self.random.random_ratio(1, 8) {
+            recorder.record_event(Event::ForbiddenLanding { source: id });
+            self.expect_refusal(&["land"])?;
+        }
+        Some(())
+    }
+
+    fn check_out(&mut self, revision: &str, branch: &str) -> Option<(Id, Tree)> {
+        let document =
+            self.run_command(&["checkout", revision, "--force", "--new-branch", branch])?;
+        let id = self.get_id(&document)?;
+        let tree = self.use_files(|cli| Tree::read_directory(&cli.directory))?;
+        self.session.recorder.record_event(Event::SharedCheckout {
+            node: self.tree.name.clone(),
+            id,
+            tree: tree.compute_digest(),
+        });
+        self.compare_status(&tree, &tree)?;
+        Some((id, tree))
+    }
+
+    /// Makes one edit of `tree` and of the files. Only an edit that a kill of the mount interrupts is made again.
+    fn edit_files(&mut self, tree: &mut Tree) -> Option<()> {
+        let (directory, random) = (&self.tree.cli.directory, &mut self.random);
+        let (result, has_kept_mount) = self.tree.run_on_mount(|| match random.random_range(0..3) {
+            0 => edit_after_search(tree, directory, random),
+            1 => overwrite_byte(tree, directory, &WRITE_METHODS, random).map(drop),
+            _ => {
+                let previous = tree.clone();
+                *tree = edit_tree(&previous, random, LARGE_FILE_INTERVAL);
+                let searched_files = (previous.0.clone().into_iter())
+                    .filter(|(path, _)| path.starts_with(SEARCHED_DIRECTORY));
+                tree.0.extend(searched_files);
+                tree.write_changes(&previous, directory)
+            }
+        });
+        if has_kept_mount {
+            self.expect_file_access(result)
+        } else {
+            self.write_tree(tree)
+        }
+    }
+
+    fn write_tree(&mut self, tree: &Tree) -> Option<()> {
+        self.use_files(|cli| {
+            tree.write_changes(&Tree::read_directory(&cli.directory)?, &cli.directory)
+        })
+    }
+
+    /// Compares `git status` before the files, since reading a file may tell the daemon about it.
+    fn compare_tree(&mut self, base: &Tree, tree: &Tree) -> Option<()> {
+        self.compare_status(base, tree)?;
+        let actual = self.use_files(|cli| Tree::read_directory(&cli.directory))?;
+        self.session.recorder.record_response(
+            &self.tree.name,
+            Expectation::TreeContent,
+            BTreeSet::new(),
+            list_changes(tree, &actual, true),
+        );
+        Some(())
+    }
+
+    fn compare_status(&mut self, base: &Tree, tree: &Tree) -> Option<()> {
+        let lists_all_files = self.random.random_ratio(1, 4);
+        let actual = self.use_files(|cli| {
+            let mut command = cli.build_program_command("git".as_ref());
+            command.args(["status", "--porcelain", "-z", "--no-renames"]);
+            command.args(lists_all_files.then_some("--untracked-files=all"));
+            let output = command.output().context("cannot run git")?;
+            let message = String::from_utf8_lossy(&output.stderr);
+            ensure!(
+                output.status.success(),
+                "git status ended with {}: {message}",
+                output.status
+            );
+            let text = String::from_utf8_lossy(&output.stdout);
+            Ok(text.split_terminator('\0').map(str::to_owned).collect())
+        })?;
+        let expected = list_changes(base, tree, lists_all_files);
+        (self.session.recorder).record_response(
+            &self.tree.name,
+            Expectation::GitStatus,
+            expected,
+            actual,
+        );
+        Some(())
+    }
+
+    /// Repeats `operation` until the tree has kept its mount throughout. It must then have succeeded.
+    fn use_files<T>(&mut self, operation: impl Fn(&Cli) -> Result<T>) -> Option<T> {
+        loop {
+            if let (result, true) = self.tree.run_on_mount(|| operation(&self.tree.cli)) {
+                return self.expect_file_access(result);
+            }
+            self.pause()?;
+        }
+    }
+
+    fn expect_file_access<T>(&self, result: Result<T>) -> Option<T> {
+        let describe = |error: &anyhow::Error| {
+            (self.session.recorder).record_event(Event::Failure {
+                node: self.tree.name.clone(),
+                request: "files".to_owned(),
+                code: "io".to_owned(),
+                message: format!("{error:#}"),
+                is_retryable: false,
+            })
+        };
+        result.inspect_err(describe).ok()
+    }
+
+    fn send_command(&self, arguments: &[&str]) -> Option<Response> {
+        self.session
+            .send_until_answered(Phase::Settling, arguments[0], || {
+                let run_command = || {
+                    self.tree
+                        .cli
+                        .run_command(COMMAND_TIMEOUT_SECONDS, arguments)
+                };
+                let (mut response, has_kept_mount) = self.tree.run_on_mount(run_command);
+                if let Err(failure) = &mut response {
+                    failure.is_retryable |=
+                        !has_kept_mount && DEAD_MOUNT_CODES.contains(&&*failure.code);
+                }
+                (self.tree.name.clone(), response)
+            })
+    }
+
+    fn run_command(&self, arguments: &[&str]) -> Option<Value> {
+        let response = self.send_command(arguments)?;
+        self.session
+            .expect_success(&self.tree.name, arguments[0], response)
+    }
+
+    fn expect_refusal(&self, arguments: &[&str]) -> Option<()> {
+        let code = self
+            .send_command(arguments)?
+            .err()
+            .map(|failure| failure.code);
+        self.session.recorder.record_response(
+            &self.tree.name,
+            Expectation::ConfinedAccess,
+            (arguments, Some("forbidden")),
+            (arguments, code.as_deref()),
+        );
+        Some(())
+    }
+
+    fn get_id(&self, document: &Value) -> Option<Id> {
+        self.session
+            .expect_success(&self.tree.name, "id", get_field(document, "id"))
+    }
+}
