@@ -26,13 +26,9 @@ pub(crate) fn get_token_path(directory: &Path) -> PathBuf {
     directory.with_extension("token")
 }
 
-pub(crate) fn has_own_token(directory: &Path) -> bool {
-    get_token_path(directory).exists()
-}
-
 /// Creates the token of the tree in `directory`, unless it has one. `operator` runs in the cluster's directory.
 pub(crate) fn create_token(operator: &Cli, directory: &Path) -> Result<()> {
-    if has_own_token(directory) {
+    if get_token_path(directory).exists() {
         return Ok(());
     }
     let name = get_token_name(directory);

@@ -3,6 +3,7 @@
 use weir_check::local::{LocalOptions, run_local};
 use weir_check::machine::LeafOptions;
 
+use crate::identities::support::can_run_sandboxes;
 use crate::support::can_mount_trees;
 
 #[test]
@@ -18,8 +19,7 @@ fn every_promise_holds_under_faults_with_mounted_trees() {
 }
 
 fn check_promises(has_mounted_trees: bool) {
-    let has_tree_tokens =
-        has_mounted_trees && weir_os::confinement::check_confinement_is_supported().is_ok();
+    let has_tree_tokens = has_mounted_trees && can_run_sandboxes();
     let directory = tempfile::tempdir().unwrap();
     let leaves = LeafOptions {
         binary: env!("CARGO_BIN_EXE_weir").into(),
@@ -35,7 +35,9 @@ fn check_promises(has_mounted_trees: bool) {
     };
     let result = run_local(LocalOptions {
         leaves,
+        has_shared_leaf: has_tree_tokens,
         hub_count: 4,
+        warm_up_seconds: 1,
         round_count: 1,
         seed: 1,
     });
@@ -43,10 +45,18 @@ fn check_promises(has_mounted_trees: bool) {
         Ok(report) if report.violations.is_empty() => report,
         _ => panic!("the history is in {:?}: {result:#?}", directory.keep()),
     };
-    assert_eq!(
-        report.counts.contains_key("compared_pushers"),
-        has_tree_tokens
-    );
+    for count in [
+        "shared_commits",
+        "reclones",
+        "responses.GitStatus",
+        "responses.TreeContent",
+    ] {
+        assert_eq!(
+            report.counts.contains_key(count),
+            has_tree_tokens,
+            "{count}"
+        );
+    }
     for count in [
         "compared_trees",
         "inspected_disks",
@@ -60,6 +70,11 @@ fn check_promises(has_mounted_trees: bool) {
         "reverts",
         "closed_heads",
         "event_requests",
+        "compared_pushers",
+        "passed_tips",
+        "pauses",
+        "forbidden_landings",
+        "responses.ConfinedAccess",
         "responses.AcknowledgedBlob",
         "responses.LandingNeedsMajority",
         "responses.ConfirmationNeedsMajority",

@@ -263,3 +263,71 @@ fn restoring_manifest_copies_a_fork_that_a_landing_retired() {
         assert_with(alter, &[], &["P2.never_committed"]);
     }
 }
+
+fn build_result(id: Id, has_passed: bool) -> [Event; 2] {
+    [
+        Event::TipCheckSetting { id, has_passed },
+        Event::TipCheckSet,
+    ]
+}
+
+fn build_passed_tip(node: &str, id: Id, is_confirmed: bool) -> Event {
+    Event::PassedTip {
+        node: node.into(),
+        id: Some(id),
+        is_confirmed,
+    }
+}
+
+/// Both landings pass, and the hub shows the second. Then come `additions`.
+#[track_caller]
+fn assert_violations_after_results(additions: impl IntoIterator<Item = Event>, expected: &[&str]) {
+    let results = LANDINGS.into_iter().flat_map(|id| build_result(id, true));
+    let events = results.chain([build_passed_tip("hub", LANDINGS[1], false)]);
+    assert_violations(events.chain(additions), expected);
+}
+
+#[test]
+fn the_passed_tip_is_a_tip_that_has_passed() {
+    assert_violations_after_results([build_passed_tip("leaf", LANDINGS[0], false)], &[]);
+    assert_violations_after_results(
+        [build_passed_tip("leaf", FIRST_TIP, false)],
+        &["passed.never_passed"],
+    );
+}
+
+#[test]
+fn the_passed_tip_goes_back_only_with_its_result() {
+    let old_answer = || build_passed_tip("hub", LANDINGS[0], false);
+    assert_violations_after_results([old_answer()], &["P5.passed_tip", "passed.went_back"]);
+    let failure = || build_result(LANDINGS[1], false).into_iter();
+    assert_violations_after_results(failure().chain([old_answer()]), &[]);
+    assert_violations_after_results(failure(), &["P5.passed_tip"]);
+}
+
+#[test]
+fn a_confirmed_passed_tip_reflects_each_acknowledged_result() {
+    assert_violations_after_results(
+        [build_passed_tip("leaf", LANDINGS[0], true)],
+        &["passed.stale_pull"],
+    );
+}
+
+#[test]
+fn only_the_pausing_token_moves_a_paused_tip() {
+    let build_pause = |tip, own_landing| [Event::Paused { tip, own_landing }];
+    assert_violations(build_pause(LANDINGS[1], None), &[]);
+    assert_violations(build_pause(LANDINGS[0], Some(LANDINGS[1])), &[]);
+    assert_violations(build_pause(LANDINGS[0], None), &["pause.tip_moved"]);
+    assert_violations(
+        build_pause(FIRST_TIP, Some(LANDINGS[1])),
+        &["pause.tip_moved"],
+    );
+}
+
+#[test]
+fn a_forbidden_source_stays_out_of_main() {
+    let build_request = |source| [Event::ForbiddenLanding { source }];
+    assert_violations(build_request(SOURCES[2]), &[]);
+    assert_violations(build_request(SOURCES[0]), &["token.forbidden_landing"]);
+}

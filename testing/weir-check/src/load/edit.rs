@@ -1,7 +1,7 @@
 //! The edits that agents make, and the ways in which they reach the file system.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::Result;
@@ -10,8 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use rand_chacha::ChaCha8Rng;
 
-use crate::sandbox::has_own_token;
-use crate::tree::{Mode, SOURCE_FILE_COUNT, Tree, generate_text, get_source_path, is_mounted_tree};
+use crate::tree::{Mode, SOURCE_FILE_COUNT, Tree, generate_text, get_source_path};
 
 const LARGE_FILE: &str = "data/large.bin";
 /// Over 4 MiB, so that it is stored as a chunk list.
@@ -95,7 +94,7 @@ pub(super) fn overwrite_byte(
     let offset = random.random_range(0..content.len());
     content[offset] ^= 1;
     // A link or a rename cannot cross the boundary of a mount.
-    let outside_path = if is_mounted_tree(directory) || has_own_token(directory) {
+    let outside_path = if directory.metadata()?.dev() != directory.join("..").metadata()?.dev() {
         directory.join("outside")
     } else {
         directory.with_extension("outside")

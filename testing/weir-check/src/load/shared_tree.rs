@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
@@ -44,6 +44,8 @@ pub(crate) struct SharedTree {
     pub cli: Cli,
     /// Its agent's file on `main` has this key, and its branches this prefix.
     pub name: String,
+    /// The directory whose `.weir/mount` its server has, if it is mounted.
+    pub server_root: Option<PathBuf>,
     /// Counts each kill of the mount's server and each new mount, so it is odd while there is none.
     pub mount_generation: AtomicU64,
 }
@@ -55,6 +57,21 @@ impl SharedTree {
         let value = operation();
         let is_unchanged = self.mount_generation.load(Ordering::SeqCst) == generation;
         (value, is_unchanged && generation.is_multiple_of(2))
+    }
+
+    /// Runs `operation` on the directory as a process inside it does, so that it never reaches the bare mount point.
+    /// Returns `None` unless the tree kept its mount meanwhile.
+    fn run_in_directory<T>(&self, operation: impl FnOnce(&Path) -> Result<T>) -> Option<Result<T>> {
+        if self.server_root.is_none() {
+            return Some(operation(&self.cli.directory));
+        }
+        let (result, has_kept_mount) = self.run_on_mount(|| {
+            let (directory, is_mount) = self.run_on_mount(|| File::open(&self.cli.directory));
+            ensure!(is_mount, "{} is not mounted", self.name);
+            let directory = directory?;
+            operation(format!("/proc/self/fd/{}/.", directory.as_raw_fd()).as_ref())
+        });
+        has_kept_mount.then_some(result)
     }
 }
 
@@ -201,6 +218,7 @@ impl SharedAgent<'_> {
     fn continue_handoff(&mut self, branch: &str) -> Option<()> {
         let recorder = &self.session.recorder;
         let revision = self.handoffs.lock().choose(&mut self.random)?.clone();
+        let generation = self.tree.mount_generation.load(Ordering::SeqCst);
         let (_, base) = self.check_out(&revision, branch)?;
         let mut tree = base.clone();
         for _ in 0..self.random.random_range(1..=MAX_EDIT_COUNT) {
@@ -209,21 +227,34 @@ impl SharedAgent<'_> {
             self.pause()?;
             self.compare_tree(&base, &tree)?;
         }
+        let mut arguments = vec!["commit", "-m", branch];
+        // The kill of a server marks the files that were open for writing. Their content has just been compared.
+        let has_lost_mount = self.tree.mount_generation.load(Ordering::SeqCst) != generation;
+        let status = if has_lost_mount {
+            self.run_command(&["status"])?
+        } else {
+            Value::Null
+        };
+        for warning in status["warnings"].as_array().into_iter().flatten() {
+            if warning["kind"] == "possibly_damaged" {
+                arguments.extend(["--allow", warning["path"].as_str()?]);
+            }
+        }
         if tree.0 == base.0 {
             return Some(());
         }
         if self.tree.cli.is_sandboxed && self.random.random_ratio(1, 8) {
-            let other_branch = format!("other-{branch}");
-            self.expect_refusal(&["commit", "-m", "forbidden", "--branch", &other_branch])?;
+            self.expect_refusal(
+                &[&arguments[..], &["--branch", &format!("other-{branch}")]].concat(),
+            )?;
         }
         recorder.record_event(Event::Intent {
             message: branch.to_owned(),
             tree: tree.compute_digest(),
         });
-        let (start, should_push) = (recorder.get_time(), self.random.random());
-        let push_option = bool::then_some(should_push, "--push");
-        let document =
-            self.run_command(&[&["commit", "-m", branch], push_option.as_slice()].concat())?;
+        let (start, should_push) = (recorder.get_time(), self.random.random::<bool>());
+        arguments.extend(should_push.then_some("--push"));
+        let document = self.run_command(&arguments)?;
         let id = self.get_id(&document)?;
         recorder.record_event(Event::SharedCommit { id });
         if should_push {
@@ -248,7 +279,7 @@ impl SharedAgent<'_> {
         let document =
             self.run_command(&["checkout", revision, "--force", "--new-branch", branch])?;
         let id = self.get_id(&document)?;
-        let tree = self.use_files(|cli| Tree::read_directory(&cli.directory))?;
+        let tree = self.use_files(Tree::read_directory)?;
         self.session.recorder.record_event(Event::SharedCheckout {
             node: self.tree.name.clone(),
             id,
@@ -260,8 +291,8 @@ impl SharedAgent<'_> {
 
     /// Makes one edit of `tree` and of the files. Only an edit that a kill of the mount interrupts is made again.
     fn edit_files(&mut self, tree: &mut Tree) -> Option<()> {
-        let (directory, random) = (&self.tree.cli.directory, &mut self.random);
-        let (result, has_kept_mount) = self.tree.run_on_mount(|| match random.random_range(0..3) {
+        let random = &mut self.random;
+        let edit = |directory: &Path| match random.random_range(0..3) {
             0 => edit_after_search(tree, directory, random),
             1 => overwrite_byte(tree, directory, &WRITE_METHODS, random).map(drop),
             _ => {
@@ -272,24 +303,21 @@ impl SharedAgent<'_> {
                 tree.0.extend(searched_files);
                 tree.write_changes(&previous, directory)
             }
-        });
-        if has_kept_mount {
-            self.expect_file_access(result)
-        } else {
-            self.write_tree(tree)
+        };
+        match self.tree.run_in_directory(edit) {
+            Some(result) => self.expect_file_access(result),
+            None => self.write_tree(tree),
         }
     }
 
     fn write_tree(&mut self, tree: &Tree) -> Option<()> {
-        self.use_files(|cli| {
-            tree.write_changes(&Tree::read_directory(&cli.directory)?, &cli.directory)
-        })
+        self.use_files(|directory| tree.write_changes(&Tree::read_directory(directory)?, directory))
     }
 
     /// Compares `git status` before the files, since reading a file may tell the daemon about it.
     fn compare_tree(&mut self, base: &Tree, tree: &Tree) -> Option<()> {
         self.compare_status(base, tree)?;
-        let actual = self.use_files(|cli| Tree::read_directory(&cli.directory))?;
+        let actual = self.use_files(Tree::read_directory)?;
         self.session.recorder.record_response(
             &self.tree.name,
             Expectation::TreeContent,
@@ -301,7 +329,8 @@ impl SharedAgent<'_> {
 
     fn compare_status(&mut self, base: &Tree, tree: &Tree) -> Option<()> {
         let lists_all_files = self.random.random_ratio(1, 4);
-        let actual = self.use_files(|cli| {
+        let cli = &self.tree.cli;
+        let actual = self.use_files(|_| {
             let mut command = cli.build_program_command("git".as_ref());
             command.args(["status", "--porcelain", "-z", "--no-renames"]);
             command.args(lists_all_files.then_some("--untracked-files=all"));
@@ -326,9 +355,9 @@ impl SharedAgent<'_> {
     }
 
     /// Repeats `operation` until the tree has kept its mount throughout. It must then have succeeded.
-    fn use_files<T>(&mut self, operation: impl Fn(&Cli) -> Result<T>) -> Option<T> {
+    fn use_files<T>(&mut self, operation: impl Fn(&Path) -> Result<T>) -> Option<T> {
         loop {
-            if let (result, true) = self.tree.run_on_mount(|| operation(&self.tree.cli)) {
+            if let Some(result) = self.tree.run_in_directory(&operation) {
                 return self.expect_file_access(result);
             }
             self.pause()?;

@@ -45,6 +45,9 @@ pub struct LocalOptions {
     /// How many times to inject each kind of fault
     #[arg(long, default_value_t = 5)]
     pub round_count: usize,
+    /// How long the load runs before the first fault of a hub or of an ordinary leaf
+    #[arg(long, default_value_t = 1)]
+    pub warm_up_seconds: u64,
     /// The seed of the workload and of the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -102,7 +105,7 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
     thread::scope(|scope| {
         let shared_leaf = scope.spawn(|| shared_leaf.map_or(Ok(()), |leaf| leaf.run()));
         let api_clients = scope.spawn(|| run_api_clients(session, client_config, api_options));
-        thread::sleep(Duration::from_secs(1));
+        thread::sleep(Duration::from_secs(options.warm_up_seconds));
         let mut run_rounds = |name: &str, fault_lists: &[&[InjectFault]]| {
             let mut injector = Injector {
                 session,

@@ -29,7 +29,7 @@ use crate::sandbox::{self, TREE_TOKEN_PREFIX};
 use crate::tree::{Tree, generate_text};
 
 const NODE_NAME: &str = "shared";
-const RECLONE_AFTER: &str = "100 kB";
+const RECLONE_AFTER: &str = "20 kB";
 const SEARCHED_FILE_COUNT: usize = 96;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After this long without a new mount, a command has to make it: the daemon may not have used the tree.
@@ -60,8 +60,7 @@ const TREE_KINDS: [TreeKind; 5] = [
 pub(super) struct SharedLeaf<'a> {
     session: &'a Session,
     cli: Cli,
-    /// Each with the directory whose `.weir/mount` its server has, if it is mounted.
-    trees: Vec<(SharedTree, Option<PathBuf>)>,
+    trees: Vec<SharedTree>,
     /// The commit with the searched files.
     base: String,
 }
@@ -133,7 +132,7 @@ impl<'a> SharedLeaf<'a> {
             let is_new = |root: &PathBuf| {
                 self.trees
                     .iter()
-                    .all(|(_, other)| other.as_ref() != Some(root))
+                    .all(|tree| tree.server_root.as_ref() != Some(root))
             };
             let root = sandbox::list_private_roots(&self.cli)?
                 .into_iter()
@@ -146,9 +145,10 @@ impl<'a> SharedLeaf<'a> {
         let tree = SharedTree {
             cli,
             name,
+            server_root,
             mount_generation: 0.into(),
         };
-        self.trees.push((tree, server_root));
+        self.trees.push(tree);
         Ok(())
     }
 
@@ -156,7 +156,7 @@ impl<'a> SharedLeaf<'a> {
     pub(super) fn run(self) -> Result<()> {
         let (session, handoffs) = (self.session, &Mutex::new(vec![self.base.clone()]));
         thread::scope(|scope| {
-            for (tree, _) in &self.trees {
+            for tree in &self.trees {
                 let mut agent = SharedAgent {
                     session,
                     tree,
@@ -202,8 +202,11 @@ impl<'a> SharedLeaf<'a> {
 
     fn inject_fault(&self, random: &mut ChaCha8Rng) -> Result<()> {
         let fault = *FAULTS.choose(random).expect("the array has elements");
-        let (tree, server_root) = self.trees[1..].choose(random).expect("the leaf has trees");
-        let server_root = server_root.as_ref().expect("only the first tree is plain");
+        let tree = self.trees[1..].choose(random).expect("the leaf has trees");
+        let server_root = tree
+            .server_root
+            .as_ref()
+            .expect("only the first tree is plain");
         let pid_path = match fault {
             ProcessFault::KillDaemon | ProcessFault::PauseDaemon => {
                 self.cli.directory.join(".weir/daemon.pid")
@@ -262,7 +265,10 @@ impl<'a> SharedLeaf<'a> {
 impl Drop for SharedLeaf<'_> {
     fn drop(&mut self) {
         let mut sandboxes = Vec::new();
-        for (SharedTree { cli, .. }, server_root) in &self.trees {
+        for SharedTree {
+            cli, server_root, ..
+        } in &self.trees
+        {
             if cli.is_sandboxed {
                 sandboxes.push(cli.directory.clone());
             } else if server_root.is_some() {

@@ -353,3 +353,53 @@ fn a_branch_is_in_use_only_if_the_leaf_has_since_lost_its_disk() {
         assert_eq!(is_reported, !is_expected, "{commit_time}, {has_lost_disk}");
     }
 }
+
+#[test]
+fn each_commit_of_the_shared_leaf_reaches_the_hubs() {
+    assert_violations([(50, Event::SharedCommit { id: CHILD })], &[]);
+    assert_violations(
+        [(50, Event::SharedCommit { id: OTHER })],
+        &["P5.lost_commit"],
+    );
+}
+
+#[test]
+fn each_checkout_of_the_shared_leaf_has_its_content() {
+    let build_checkout = |tree| {
+        let node = "shared".into();
+        [(
+            50,
+            Event::SharedCheckout {
+                node,
+                id: CHILD,
+                tree,
+            },
+        )]
+    };
+    assert_violations(build_checkout(TREE), &[]);
+    assert_violations(build_checkout(OTHER), &["P2.wrong_content"]);
+}
+
+#[test]
+fn git_the_files_and_a_confined_token_get_the_expected_response() {
+    for (expectation, check) in [
+        (Expectation::GitStatus, "I14.wrong_status"),
+        (Expectation::TreeContent, "I15.wrong_tree"),
+        (Expectation::ConfinedAccess, "token.not_confined"),
+    ] {
+        let build_response = |actual: &str| {
+            let (node, expected, actual) = ("shared".into(), "right".into(), actual.into());
+            [(
+                50,
+                Event::Response {
+                    node,
+                    expectation,
+                    expected,
+                    actual,
+                },
+            )]
+        };
+        assert_violations(build_response("right"), &[]);
+        assert_violations(build_response("wrong"), &[check]);
+    }
+}
