@@ -20,7 +20,7 @@ use serde_json::Value;
 use super::agent::COMMAND_TIMEOUT_SECONDS;
 use super::edit::{WriteMethod, edit_tree, overwrite_byte};
 use super::{Phase, Session};
-use crate::client::{Cli, Response, get_field};
+use crate::client::{Cli, Failure, Response, get_field};
 use crate::landing_files::{LandingFiles, MAIN_BRANCH};
 use crate::record::{Event, Expectation, Id, Time};
 use crate::tree::{Mode, Tree};
@@ -36,8 +36,6 @@ const WRITE_METHODS: [WriteMethod; 3] = [
     WriteMethod::HardLink,
     WriteMethod::Mapping,
 ];
-/// What a command may report if its tree's mount dies under it. bubblewrap prints no document.
-const DEAD_MOUNT_CODES: [&str; 3] = ["io", "spawn", "malformed_response"];
 
 /// A tree of the shared leaf.
 pub(crate) struct SharedTree {
@@ -81,6 +79,12 @@ pub(crate) struct SharedAgent<'a> {
     /// The commit with the searched files, and the latest pushed commits of all trees.
     pub handoffs: &'a Mutex<Vec<String>>,
     pub random: ChaCha8Rng,
+}
+
+/// Whether a command may fail so if the mount of its working directory dies. bubblewrap prints no document.
+fn is_dead_mount_failure(failure: &Failure) -> bool {
+    matches!(&*failure.code, "io" | "spawn" | "malformed_response")
+        || failure.message.starts_with("cannot enter directory")
 }
 
 /// Returns the lines of `git status --porcelain` for the changes from `base` to `tree`.
@@ -378,20 +382,28 @@ impl SharedAgent<'_> {
     }
 
     fn send_command(&self, arguments: &[&str]) -> Option<Response> {
-        self.session
-            .send_until_answered(Phase::Settling, arguments[0], || {
-                let run_command = || {
-                    self.tree
-                        .cli
-                        .run_command(COMMAND_TIMEOUT_SECONDS, arguments)
-                };
-                let (mut response, has_kept_mount) = self.tree.run_on_mount(run_command);
-                if let Err(failure) = &mut response {
-                    failure.is_retryable |=
-                        !has_kept_mount && DEAD_MOUNT_CODES.contains(&&*failure.code);
-                }
-                (self.tree.name.clone(), response)
-            })
+        let mut has_kept_mount = true;
+        let send = || {
+            let run_command = || {
+                self.tree
+                    .cli
+                    .run_command(COMMAND_TIMEOUT_SECONDS, arguments)
+            };
+            let mut response;
+            (response, has_kept_mount) = self.tree.run_on_mount(run_command);
+            if let Err(failure) = &mut response {
+                failure.is_retryable |= !has_kept_mount && is_dead_mount_failure(failure);
+            }
+            (self.tree.name.clone(), response)
+        };
+        let response = self
+            .session
+            .send_until_answered(Phase::Settling, arguments[0], send)?;
+        if !has_kept_mount {
+            // The command may have left the update of `.git` to this one.
+            self.run_command(&["status"])?;
+        }
+        Some(response)
     }
 
     fn run_command(&self, arguments: &[&str]) -> Option<Value> {

@@ -15,7 +15,7 @@ use crate::record::{Event, Id, Time};
 pub(super) const CHECK_NAME: &str = "unit";
 const NODE_NAME: &str = "ci";
 const COMMAND_TIMEOUT_SECONDS: u64 = 5;
-const RESULT_INTERVAL_MILLISECONDS: Time = 200;
+const RESULT_INTERVAL_MILLISECONDS: Time = 100;
 /// One result in this many is followed by a pause.
 const PAUSE_INTERVAL: u32 = 20;
 const PAUSE_MILLISECONDS: Time = 500;

@@ -200,7 +200,8 @@ impl Upgrade<'_> {
                 && counts[&self.current.version].as_u64() >= Some(LEAF_COUNT - 1),
             "the leaves by release are {counts}"
         );
-        Ok(())
+        // The command line of the previous release does not show the passed tip.
+        self.upgrade_leaf(SANDBOX_LEAF)
     }
 
     /// Injects up to `count` of the remaining faults.
