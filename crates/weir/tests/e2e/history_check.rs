@@ -39,6 +39,7 @@ fn check_promises(has_mounted_trees: bool) {
         hub_count: 4,
         warm_up_seconds: 1,
         round_count: 1,
+        max_fault_seconds: None,
         seed: 1,
     });
     let report = match result {

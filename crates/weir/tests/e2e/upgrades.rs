@@ -76,6 +76,7 @@ fn a_rolling_upgrade_a_downgrade_and_a_finalization_fail_no_task_and_keep_every_
         directory: directory.path().to_owned(),
         has_mounted_trees: can_mount_trees(),
         has_faults: false,
+        max_fault_seconds: None,
         seed: 1,
     });
     let report = match result {

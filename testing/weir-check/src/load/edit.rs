@@ -1,6 +1,7 @@
 //! The edits that agents make, and the ways in which they reach the file system.
 
 use std::fs::{self, File};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -123,10 +124,23 @@ pub(super) fn overwrite_byte(
             }
         }
         Mapping => {
-            // SAFETY: only this agent's commands change the file, and none runs during the store.
-            mapping.insert(unsafe { MmapMut::map_mut(&open_file(&path)?)? })[offset] =
-                content[offset];
+            mapping = Some(store_through_mapping(
+                &open_file(&path)?,
+                offset,
+                content[offset],
+            )?)
         }
     }
     Ok(Some((method, mapping)))
+}
+
+/// Stores `byte` at `offset` of `file` through a new mapping. The kernel makes the store, from a pipe, so that a dead
+/// mount causes an error and no SIGBUS.
+pub(super) fn store_through_mapping(file: &File, offset: usize, byte: u8) -> Result<MmapMut> {
+    // SAFETY: only this agent's commands change the file, and none runs during the store.
+    let mut mapping = unsafe { MmapMut::map_mut(file)? };
+    let (mut reader, mut writer) = io::pipe()?;
+    writer.write_all(&[byte])?;
+    reader.read_exact(&mut mapping[offset..=offset])?;
+    Ok(mapping)
 }

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use memmap2::MmapMut;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -18,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
 use super::agent::COMMAND_TIMEOUT_SECONDS;
-use super::edit::{WriteMethod, edit_tree, overwrite_byte};
+use super::edit::{WriteMethod, edit_tree, overwrite_byte, store_through_mapping};
 use super::{Phase, Session};
 use crate::client::{Cli, Failure, Response, get_field};
 use crate::landing_files::{LandingFiles, MAIN_BRANCH};
@@ -149,9 +148,7 @@ fn edit_after_search(tree: &mut Tree, directory: &Path, random: &mut ChaCha8Rng)
         }
         1 => {
             content[offset] ^= 1;
-            // SAFETY: only this agent changes the file. The mapping is of the server's backing file, and outlives it.
-            let mut mapping = unsafe { MmapMut::map_mut(&file)? };
-            mapping[offset] = content[offset];
+            store_through_mapping(&file, offset, content[offset])?;
         }
         _ => {
             content.rotate_left(offset);
@@ -229,6 +226,10 @@ impl SharedAgent<'_> {
             self.pause()?;
             self.edit_files(&mut tree)?;
             self.pause()?;
+            // A new daemon answers git's hook only once a command has used the tree.
+            if self.random.random() {
+                self.run_command(&["status"])?;
+            }
             self.compare_tree(&base, &tree)?;
         }
         let mut arguments = vec!["commit", "-m", branch];

@@ -23,7 +23,7 @@ use crate::disk::{record_disk, verify_disk};
 use crate::load::api::Writer;
 use crate::machine::{RELAY_CLIENT_INDEX, Session, join_threads};
 use crate::process::{DetachedProcess, Process};
-use crate::record::{Event, Fault};
+use crate::record::{Event, Fault, Time};
 
 const LEAF_KILL_COUNT: usize = 6;
 /// A leaf's scrub is too slow for a run, so its damage is of the kinds that reads or a restart find.
@@ -80,6 +80,8 @@ pub(super) struct Injector<'a> {
     pub cluster: &'a mut LocalCluster,
     pub leaves: &'a mut LocalLeaves,
     pub random: ChaCha8Rng,
+    /// No fault begins after it.
+    pub deadline: Time,
 }
 
 /// Copies directories, files and symlinks. A daemon's socket is left out.
@@ -128,6 +130,9 @@ impl Injector<'_> {
         let mut injectors = faults.to_vec();
         injectors.shuffle(&mut self.random);
         for inject_fault in injectors {
+            if self.session.recorder.get_time() > self.deadline {
+                break;
+            }
             inject_fault(self)?;
             sleep_randomly(&mut self.random);
             self.cluster.start_hubs()?;

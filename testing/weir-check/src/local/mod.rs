@@ -28,7 +28,7 @@ use crate::check::{CONVERGENCE_LIMIT, Report, check_records};
 use crate::client::Cli;
 use crate::disk::verify_disk;
 use crate::machine::{ApiOptions, LeafOptions, Phase, Session, join_threads, run_api_clients};
-use crate::record::{Recorder, read_records};
+use crate::record::{Recorder, Time, read_records};
 
 /// The parameters of a run on one machine.
 #[derive(clap::Args)]
@@ -48,9 +48,21 @@ pub struct LocalOptions {
     /// How long the load runs before the first fault of a hub or of an ordinary leaf
     #[arg(long, default_value_t = 1)]
     pub warm_up_seconds: u64,
+    /// Begin no further fault after this long
+    #[arg(long)]
+    pub max_fault_seconds: Option<u64>,
     /// The seed of the workload and of the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+}
+
+fn compute_deadline(session: &Session, seconds: Option<u64>) -> Time {
+    seconds.map_or(Time::MAX, |seconds| {
+        session
+            .recorder
+            .get_time()
+            .saturating_add(seconds.saturating_mul(1000))
+    })
 }
 
 /// Waits until the history shows convergence, or until P5's limit has passed.
@@ -84,6 +96,7 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
     );
     fs::create_dir_all(&cluster_directory)?;
     let session = &Session::new(Recorder::create(&records_directory)?, options.seed);
+    let deadline = compute_deadline(session, options.max_fault_seconds);
     let cli = Cli::new(
         &options.leaves.binary.canonicalize()?,
         &cluster_directory.canonicalize()?,
@@ -112,6 +125,7 @@ pub fn run_local(options: LocalOptions) -> Result<Report> {
                 cluster: &mut cluster,
                 leaves: &mut leaves,
                 random: session.create_random(name),
+                deadline,
             };
             fault_lists
                 .iter()

@@ -18,7 +18,7 @@ use super::faults::{InjectFault, Injector, UPGRADE_FAULTS};
 use super::hubs::LocalCluster;
 use super::leader::LEADER_FAULTS;
 use super::leaves::LocalLeaves;
-use super::{verify_hubs, wait_for_convergence};
+use super::{compute_deadline, verify_hubs, wait_for_convergence};
 use crate::check::{CONVERGENCE_LIMIT, Report, check_records};
 use crate::client::Cli;
 use crate::disk::record_disk;
@@ -27,7 +27,7 @@ use crate::machine::{
     ApiOptions, LeafOptions, Phase, Session, add_worktree, get_leaf_binary, join_threads,
     run_api_clients,
 };
-use crate::record::{Event, Fault, Recorder, read_records};
+use crate::record::{Event, Fault, Recorder, Time, read_records};
 
 const HUB_COUNT: usize = 5;
 const LEAF_COUNT: u64 = 7;
@@ -63,6 +63,9 @@ pub struct UpgradeOptions {
     /// Inject faults between the steps, instead of timing agents that tolerate no failure
     #[arg(long = "faults")]
     pub has_faults: bool,
+    /// Begin no further fault after this long
+    #[arg(long)]
+    pub max_fault_seconds: Option<u64>,
     /// The seed of the workload and of the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -144,6 +147,7 @@ struct Upgrade<'a> {
     /// The faults that are still to come.
     faults: Vec<InjectFault>,
     random: ChaCha8Rng,
+    fault_deadline: Time,
 }
 
 impl Upgrade<'_> {
@@ -220,6 +224,7 @@ impl Upgrade<'_> {
             cluster: self.cluster,
             leaves: self.leaves,
             random: ChaCha8Rng::from_rng(&mut self.random),
+            deadline: self.fault_deadline,
         };
         injector.run_round(&[fault])?;
         self.run_cluster_command("wait").map(drop)
@@ -406,6 +411,7 @@ pub fn run_upgrade(options: UpgradeOptions) -> Result<UpgradeReport> {
                 current,
                 faults,
                 random,
+                fault_deadline: compute_deadline(session, options.max_fault_seconds),
             }
             .run_steps()?;
             session.set_phase(Phase::Settling);
