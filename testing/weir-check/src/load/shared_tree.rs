@@ -76,7 +76,7 @@ pub(crate) struct SharedAgent<'a> {
     pub session: &'a Session,
     pub tree: &'a SharedTree,
     /// The commit with the searched files, and the latest pushed commits of all trees.
-    pub handoffs: &'a Mutex<Vec<String>>,
+    pub handoffs: &'a Mutex<Vec<(String, Tree)>>,
     pub random: ChaCha8Rng,
 }
 
@@ -159,6 +159,21 @@ fn edit_after_search(tree: &mut Tree, directory: &Path, random: &mut ChaCha8Rng)
     Ok(())
 }
 
+fn edit_randomly(tree: &mut Tree, directory: &Path, random: &mut ChaCha8Rng) -> Result<()> {
+    match random.random_range(0..4) {
+        0 => edit_after_search(tree, directory, random),
+        1 => overwrite_byte(tree, directory, &WRITE_METHODS, random).map(drop),
+        _ => {
+            let previous = tree.clone();
+            *tree = edit_tree(&previous, random, LARGE_FILE_INTERVAL);
+            let searched_files = (previous.0.clone().into_iter())
+                .filter(|(path, _)| path.starts_with(SEARCHED_DIRECTORY));
+            tree.0.extend(searched_files);
+            tree.write_changes(&previous, directory)
+        }
+    }
+}
+
 impl SharedAgent<'_> {
     /// Works until the load stops.
     pub(crate) fn run(&mut self) {
@@ -218,13 +233,20 @@ impl SharedAgent<'_> {
     /// Edits a commit of any tree, and commits that. Half of the commits are left to the daemon's background push.
     fn continue_handoff(&mut self, branch: &str) -> Option<()> {
         let recorder = &self.session.recorder;
-        let revision = self.handoffs.lock().choose(&mut self.random)?.clone();
+        let (revision, base) = self.handoffs.lock().choose(&mut self.random)?.clone();
         let generation = self.tree.mount_generation.load(Ordering::SeqCst);
-        let (_, base) = self.check_out(&revision, branch)?;
         let mut tree = base.clone();
+        if self.random.random_ratio(1, 3) {
+            // Only files that the kernel has not cached get passthrough, and `main` lacks the searched ones.
+            self.run_command(&["checkout", MAIN_BRANCH, "--force"])?;
+            self.run_command(&["checkout", &revision, "--force", "--new-branch", branch])?;
+            self.edit_files(&mut tree, edit_after_search)?;
+        } else {
+            self.check_out(&revision, branch)?;
+        }
         for _ in 0..self.random.random_range(1..=MAX_EDIT_COUNT) {
             self.pause()?;
-            self.edit_files(&mut tree)?;
+            self.edit_files(&mut tree, edit_randomly)?;
             self.pause()?;
             // A new daemon answers git's hook only once a command has used the tree.
             if self.random.random() {
@@ -270,7 +292,7 @@ impl SharedAgent<'_> {
                 .expect_success(&self.tree.name, "commit", response)?;
             let mut handoffs = self.handoffs.lock();
             handoffs.truncate(4);
-            handoffs.insert(1, document["id"].as_str()?.to_owned());
+            handoffs.insert(1, (document["id"].as_str()?.to_owned(), tree.clone()));
         }
         self.compare_tree(&tree, &tree)?;
         if self.tree.cli.is_sandboxed && self.random.random_ratio(1, 8) {
@@ -295,21 +317,15 @@ impl SharedAgent<'_> {
     }
 
     /// Makes one edit of `tree` and of the files. Only an edit that a kill of the mount interrupts is made again.
-    fn edit_files(&mut self, tree: &mut Tree) -> Option<()> {
-        let random = &mut self.random;
-        let edit = |directory: &Path| match random.random_range(0..3) {
-            0 => edit_after_search(tree, directory, random),
-            1 => overwrite_byte(tree, directory, &WRITE_METHODS, random).map(drop),
-            _ => {
-                let previous = tree.clone();
-                *tree = edit_tree(&previous, random, LARGE_FILE_INTERVAL);
-                let searched_files = (previous.0.clone().into_iter())
-                    .filter(|(path, _)| path.starts_with(SEARCHED_DIRECTORY));
-                tree.0.extend(searched_files);
-                tree.write_changes(&previous, directory)
-            }
-        };
-        match self.tree.run_in_directory(edit) {
+    fn edit_files(
+        &mut self,
+        tree: &mut Tree,
+        edit: fn(&mut Tree, &Path, &mut ChaCha8Rng) -> Result<()>,
+    ) -> Option<()> {
+        match self
+            .tree
+            .run_in_directory(|directory| edit(tree, directory, &mut self.random))
+        {
             Some(result) => self.expect_file_access(result),
             None => self.write_tree(tree),
         }

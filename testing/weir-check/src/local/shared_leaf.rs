@@ -63,6 +63,7 @@ pub(super) struct SharedLeaf<'a> {
     trees: Vec<SharedTree>,
     /// The commit with the searched files.
     base: String,
+    base_tree: Tree,
 }
 
 impl<'a> SharedLeaf<'a> {
@@ -104,6 +105,7 @@ impl<'a> SharedLeaf<'a> {
             cli: Cli::new(&operator.binary, &directory, NODE_NAME),
             trees: Vec::new(),
             base,
+            base_tree: tree,
         };
         let prefix = format!("{TREE_TOKEN_PREFIX}{NODE_NAME}");
         let issuer =
@@ -154,7 +156,10 @@ impl<'a> SharedLeaf<'a> {
 
     /// Runs the agents and the faults under load, and the daemon until the session is finished.
     pub(super) fn run(self) -> Result<()> {
-        let (session, handoffs) = (self.session, &Mutex::new(vec![self.base.clone()]));
+        let (session, handoffs) = (
+            self.session,
+            &Mutex::new(vec![(self.base.clone(), self.base_tree.clone())]),
+        );
         thread::scope(|scope| {
             for tree in &self.trees {
                 let mut agent = SharedAgent {
