@@ -24,6 +24,8 @@ use super::server::get_descriptor_path;
 use crate::Result;
 use crate::error::IoContext;
 
+/// Exists in a leaf that has run a service. Unlike the socket, it is in every copy of the leaf.
+const MARKER_FILE: &str = "has-mounts";
 /// A paused server must not keep the leaf from closing. It asks again when it resumes.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The objects take at most one part in this many of the memory, and at most [`MAX_OBJECT_BYTES`].
@@ -57,8 +59,12 @@ struct Contents {
 impl ContentService {
     /// Returns whether a service has ever run in `leaf_directory`, so that a mount may be waiting for one.
     pub fn is_expected(leaf_directory: &Path) -> Result<bool> {
-        let path = leaf_directory.join(CONTENT_SOCKET);
-        path.try_exists().at_path("stat", &path)
+        let exists = |name| {
+            let path = leaf_directory.join(name);
+            path.try_exists().at_path("stat", &path)
+        };
+        // 0.5.0 left only the socket.
+        Ok(exists(MARKER_FILE)? || exists(CONTENT_SOCKET)?)
     }
 
     /// Serves the blobs of `history` on a socket in `leaf_directory`.
@@ -75,6 +81,8 @@ impl ContentService {
             lengths: Mutex::new(LruCache::unbounded()),
         });
         let path = leaf_directory.join(CONTENT_SOCKET);
+        // Mounts must be served on a full disk too.
+        let _ = File::create_new(leaf_directory.join(MARKER_FILE));
         let (stop_sender, stop_receiver) = mpsc::channel();
         let weak_contents = Arc::downgrade(&contents);
         let evict_objects = move || {

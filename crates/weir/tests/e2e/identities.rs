@@ -279,6 +279,16 @@ fn a_sandbox_is_removed_after_the_tree_that_holds_its_leaf_was_mounted_over_it()
 }
 
 #[test]
+fn a_sandbox_reads_its_files_in_a_leaf_that_was_restored_without_its_sockets() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    host.leaf.run_json(&["daemon", "stop"]);
+    fs::remove_file(host.leaf.directory.join(".weir/content.sock")).unwrap();
+    host.leaf.run_json(&["daemon", "start"]);
+    assert_eq!(sandbox.run_script("cat README"), "one\n");
+}
+
+#[test]
 fn a_sandbox_outlives_the_mount_of_the_tree_that_holds_its_leaf() {
     let Some(host) = Host::start_with(&["--mount"]) else {
         return;
