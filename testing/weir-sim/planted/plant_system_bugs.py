@@ -19,9 +19,8 @@ LOAD_SECONDS = 45
 
 def count_violations(weir: Path, checker: Path, bug: Bug) -> dict[str, int]:
     """Runs the history checker with `bug` enabled, and returns the count of each violated check."""
-    round_count = 1 if bug.profile == "hub-faults" else 0
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-        options = [f"--weir={weir}", f"--directory={directory}", f"--round-count={round_count}"]
+        options = [f"--weir={weir}", f"--directory={directory}", "--round-count=0"]
         options += ["--shared-leaf", f"--warm-up-seconds={LOAD_SECONDS}", "--leaf-count=1"]
         options += ["--worktree-count=1", "--commits-per-minute=60"]
         run = run_with_bug(bug.name, [checker, "local", *options])

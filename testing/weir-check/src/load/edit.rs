@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use memmap2::MmapMut;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
@@ -141,6 +141,10 @@ pub(super) fn store_through_mapping(file: &File, offset: usize, byte: u8) -> Res
     let mut mapping = unsafe { MmapMut::map_mut(file)? };
     let (mut reader, mut writer) = io::pipe()?;
     writer.write_all(&[byte])?;
-    reader.read_exact(&mut mapping[offset..=offset])?;
+    reader.read_exact(
+        mapping
+            .get_mut(offset..=offset)
+            .context("the file has been truncated")?,
+    )?;
     Ok(mapping)
 }

@@ -14,10 +14,12 @@ use crate::record::{Event, Id, Time};
 
 pub(super) const CHECK_NAME: &str = "unit";
 const NODE_NAME: &str = "ci";
+const LEAF_NAME: &str = "ci-leaf";
 const COMMAND_TIMEOUT_SECONDS: u64 = 5;
+const PULL_TIMEOUT_SECONDS: u64 = 1;
 const RESULT_INTERVAL_MILLISECONDS: Time = 100;
 /// One result in this many is followed by a pause.
-const PAUSE_INTERVAL: u32 = 20;
+const PAUSE_INTERVAL: u32 = 12;
 const PAUSE_MILLISECONDS: Time = 500;
 /// How many of the newest tips may get another result.
 const RETESTED_TIP_COUNT: usize = 4;
@@ -47,16 +49,28 @@ pub(crate) fn run_tip_checks(session: &Session, operator: &Cli) -> Option<()> {
         "--directory",
         ".",
     ];
-    let response = session.send_until_answered(Phase::Settling, "branch", || {
-        (
-            operator.node.clone(),
-            operator.run_command(COMMAND_TIMEOUT_SECONDS, &arguments),
-        )
-    })?;
-    session.expect_success(&operator.node, "branch", response)?;
+    run_command(session, operator, &arguments)?;
     let (_, token) = create_unique_token(session, operator, NODE_NAME, |_| {
         vec!["--check".to_owned(), CHECK_NAME.to_owned()]
     })?;
+    // It has no daemon, so only its pulls tell it the passed tip.
+    let arguments = [
+        "clone",
+        "client.toml",
+        LEAF_NAME,
+        "--no-daemon",
+        "--no-checkout",
+        "--branch",
+        MAIN_BRANCH,
+        "--depth",
+        "1",
+    ];
+    run_command(session, operator, &arguments)?;
+    let leaf = Cli::new(
+        &operator.binary,
+        &operator.directory.join(LEAF_NAME),
+        LEAF_NAME,
+    );
     let mut runner = Runner {
         session,
         hubs: Vec::new(),
@@ -74,12 +88,30 @@ pub(crate) fn run_tip_checks(session: &Session, operator: &Cli) -> Option<()> {
             runner.hubs = hubs.map(|hub| hub.with_token(secret)).collect();
         }
         runner.set_result();
+        let start = session.recorder.get_time();
+        let response =
+            leaf.run_recorded_command(&session.recorder, PULL_TIMEOUT_SECONDS, &["pull"]);
+        if let Ok(document) = response {
+            let response = session.record_tips(start, &leaf, document["tips_confirmed"] == true);
+            session.expect_success(LEAF_NAME, "branch", response);
+        }
         if runner.random.random_ratio(1, PAUSE_INTERVAL) {
             runner.pause_main(&root);
             runner.set_paused(false);
         }
     }
     Some(())
+}
+
+fn run_command(session: &Session, cli: &Cli, arguments: &[&str]) -> Option<Value> {
+    let send = || {
+        (
+            cli.node.clone(),
+            cli.run_command(COMMAND_TIMEOUT_SECONDS, arguments),
+        )
+    };
+    let response = session.send_until_answered(Phase::Settling, arguments[0], send)?;
+    session.expect_success(&cli.node, arguments[0], response)
 }
 
 impl Runner<'_> {
