@@ -2,3 +2,4 @@
 //! So it fails once its bug is fixed, and then moves to the other tests.
 
 mod git;
+mod mounts;
