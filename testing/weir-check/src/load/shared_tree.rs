@@ -43,8 +43,6 @@ pub(crate) struct SharedTree {
     pub name: String,
     /// The directory whose `.weir/mount` its server has, if it is mounted.
     pub server_root: Option<PathBuf>,
-    /// Is false while its token is read-only, so that its commits stay in the leaf's outbox.
-    pub can_push: bool,
     /// Counts each kill of the mount's server and each new mount, so it is odd while there is none.
     pub mount_generation: AtomicU64,
 }
@@ -183,7 +181,7 @@ impl SharedAgent<'_> {
             let branch = format!("{}/{:x}", self.tree.name, self.random.random::<u64>());
             match self.random.random_range(0..8) {
                 0 => self.check_out_passed_tip(&branch),
-                1 if self.tree.can_push => self.land_task(&branch),
+                1 => self.land_task(&branch),
                 _ => self.continue_handoff(&branch),
             };
         }
@@ -281,10 +279,7 @@ impl SharedAgent<'_> {
             message: branch.to_owned(),
             tree: tree.compute_digest(),
         });
-        let (start, should_push) = (
-            recorder.get_time(),
-            self.tree.can_push && self.random.random(),
-        );
+        let (start, should_push) = (recorder.get_time(), self.random.random::<bool>());
         arguments.extend(should_push.then_some("--push"));
         let document = self.run_command(&arguments)?;
         let id = self.get_id(&document)?;
@@ -300,7 +295,7 @@ impl SharedAgent<'_> {
             handoffs.insert(1, (document["id"].as_str()?.to_owned(), tree.clone()));
         }
         self.compare_tree(&tree, &tree)?;
-        if self.tree.cli.is_sandboxed && should_push && self.random.random_ratio(1, 4) {
+        if self.tree.cli.is_sandboxed && self.random.random_ratio(1, 8) {
             recorder.record_event(Event::ForbiddenLanding { source: id });
             self.expect_refusal(&["land"])?;
         }

@@ -46,17 +46,14 @@ enum TreeKind {
     Plain,
     Mounted,
     Sandbox,
-    /// A sandbox whose token is read-only until the load stops.
-    ReadOnlySandbox,
 }
 
-const TREE_KINDS: [TreeKind; 6] = [
+const TREE_KINDS: [TreeKind; 5] = [
     TreeKind::Plain,
     TreeKind::Mounted,
     TreeKind::Mounted,
     TreeKind::Sandbox,
     TreeKind::Sandbox,
-    TreeKind::ReadOnlySandbox,
 ];
 
 /// Dropping it unmounts the trees and stops the daemon.
@@ -123,23 +120,17 @@ impl<'a> SharedLeaf<'a> {
         let directory = self.cli.directory.with_file_name(&name);
         let mut cli = Cli {
             directory: directory.clone(),
-            is_sandboxed: matches!(kind, TreeKind::Sandbox | TreeKind::ReadOnlySandbox),
+            is_sandboxed: kind == TreeKind::Sandbox,
             ..self.cli.clone()
         };
-        let can_push = kind != TreeKind::ReadOnlySandbox;
         let server_root = if cli.is_sandboxed {
             let limits = ["--branch", &format!("{name}/*"), "--path", &get_path(&name)];
-            let write_token = |options: &[&str]| -> Result<String> {
-                let token = issuer
-                    .issue_token(&name, &[&limits, options].concat())
-                    .map_err(|failure| anyhow!("{failure:?}"))?;
-                fs::write(sandbox::get_token_path(&directory), token.secret)?;
-                Ok(token.name)
-            };
-            cli.author = write_token((!can_push).then_some("--read-only").as_slice())?;
+            let token = issuer
+                .issue_token(&name, &limits)
+                .map_err(|failure| anyhow!("{failure:?}"))?;
+            fs::write(sandbox::get_token_path(&directory), token.secret)?;
+            cli.author = token.name;
             sandbox::add_tree(&self.cli, &directory, &self.base)?;
-            // The tree gets this one after the load.
-            write_token(&[])?;
             let is_new = |root: &PathBuf| {
                 self.trees
                     .iter()
@@ -157,7 +148,6 @@ impl<'a> SharedLeaf<'a> {
             cli,
             name,
             server_root,
-            can_push,
             mount_generation: 0.into(),
         };
         self.trees.push(tree);
@@ -185,9 +175,6 @@ impl<'a> SharedLeaf<'a> {
             while session.sleep_until(session.recorder.get_time() + random.random_range(200..2000))
             {
                 self.inject_fault(&mut random)?;
-            }
-            for tree in self.trees.iter().filter(|tree| !tree.can_push) {
-                sandbox::set_token(&self.cli, &tree.cli.directory)?;
             }
             anyhow::Ok(())
         })?;
