@@ -44,6 +44,11 @@ pub(crate) struct Record {
     pub unlanded_fork: Option<UnlandedFork>,
     /// The refs that the last update wrote, by full name.
     pub refs: BTreeMap<String, ObjectId>,
+    /// The refs of earlier updates that the last one deleted or moved. This record is saved before `packed-refs`, so after
+    /// a kill that file may still have them.
+    pub replaced_refs: Vec<(String, ObjectId)>,
+    /// The hash of the packed refs that the last update replaced.
+    pub replaced_refs_hash: Option<Id>,
     /// The replacement commits that the last update wrote.
     pub replacement_ids: BTreeSet<ObjectId>,
     /// Parents precede children. Every object that one of them reaches is in `packs`.
@@ -151,6 +156,14 @@ pub(crate) enum Ancestry {
 }
 
 impl Record {
+    /// Returns [`Self::replaced_refs`] if the packed refs, whose hash is `packed_hash`, are still those that had them.
+    pub(crate) fn get_unreplaced_refs(&self, packed_hash: Id) -> &[(String, ObjectId)] {
+        match self.replaced_refs_hash == Some(packed_hash) {
+            true => &self.replaced_refs,
+            false => &[],
+        }
+    }
+
     /// An empty file is the record of a new directory.
     pub(crate) fn load(files: &Files) -> io::Result<Self> {
         match files.read_file(RECORD_FILE)? {

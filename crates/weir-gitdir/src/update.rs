@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use gix_hash::ObjectId;
-use weir_format::Id;
 use weir_format::path::is_within;
+use weir_format::{Id, Kind};
 use weir_os::files::allow_absence;
 
 use crate::barrier::{Barrier, GuardedFile, GuardedRefs};
@@ -46,8 +46,10 @@ pub(crate) struct OldState<'a> {
     head: GitHead,
     /// The refs that git has made or moved.
     private_refs: BTreeMap<String, ObjectId>,
-    /// The names of weir's replacement refs.
-    replacement_names: Vec<String>,
+    /// The names of weir's replacement refs, and of those that a killed update has failed to replace.
+    obsolete_names: Vec<String>,
+    /// The hash of the packed refs.
+    packed_hash: Id,
     /// The nearest commits that weir wrote, from `private_refs`.
     base_ids: Vec<ObjectId>,
 }
@@ -71,6 +73,8 @@ pub(crate) fn prepare_refs(
     (old, mut history): (OldState<'_>, LinkedHistory),
     has_moved: bool,
 ) -> Result<GuardedRefs> {
+    let mut replaced_refs = record.get_unreplaced_refs(old.packed_hash).to_vec();
+    replaced_refs.extend(record.refs.clone());
     let head = choose_head(record, target, &old, &mut history.written, has_moved);
     let mut changes = list_ref_changes(record, &old, &history.written.refs, has_moved);
     old.refs.preserve_linked_heads(&mut changes)?;
@@ -97,6 +101,9 @@ pub(crate) fn prepare_refs(
     record.ref_version = target.ref_version.clone();
     record.lacks_history = history.written.lacks_history || history.ancestry.lacks_history;
     record.refs.extend(history.written.refs);
+    replaced_refs
+        .retain(|(name, id)| record.refs.get(name) != Some(id) && changes.contains_key(name));
+    (record.replaced_refs, record.replaced_refs_hash) = (replaced_refs, Some(old.packed_hash));
     write_remote_head(files, record)?;
     Ok(content)
 }
@@ -113,12 +120,17 @@ pub(crate) fn read_old_state<'a>(
         refs.delete_zeroed_head_ref(&head_path)?;
     }
     let graph = CommitGraph::open(files, record);
-    let (mut private_refs, mut replacement_names) = (BTreeMap::new(), Vec::new());
+    let (mut private_refs, mut obsolete_names) = (BTreeMap::new(), Vec::new());
+    let packed_hash = Id::compute(Kind::Blob, &refs.apply_changes(&RefChanges::new())?);
+    let unreplaced_refs = record.get_unreplaced_refs(packed_hash);
     for (name, id) in refs.list_targets()? {
         if record.replacement_ids.contains(&id) && name.starts_with(REPLACEMENT_PREFIX)
             || is_own_replacement(&name, id, &graph)?
+            || unreplaced_refs
+                .iter()
+                .any(|old| old.1 == id && old.0 == name)
         {
-            replacement_names.push(name);
+            obsolete_names.push(name);
         } else if record.refs.get(&name) != Some(&id) {
             private_refs.insert(name, id);
         }
@@ -128,7 +140,8 @@ pub(crate) fn read_old_state<'a>(
         head: refs.read_head(&head_path)?,
         refs,
         private_refs,
-        replacement_names,
+        obsolete_names,
+        packed_hash,
         base_ids: bases.iter().map(|base| base.git_id).collect(),
     })
 }
@@ -242,7 +255,7 @@ fn list_ref_changes(
     // While the tree has not moved, git may return to the branch that it has left.
     let unchanged_names =
         (record.refs.keys()).filter(|name| has_moved && !old.private_refs.contains_key(*name));
-    let deleted_names = unchanged_names.chain(&old.replacement_names);
+    let deleted_names = unchanged_names.chain(&old.obsolete_names);
     let mut changes = RefChanges::from_iter(deleted_names.map(|name| (name.clone(), None)));
     for (name, &id) in new_refs {
         changes.insert(name.clone(), Some(id));

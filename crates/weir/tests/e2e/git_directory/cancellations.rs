@@ -43,6 +43,26 @@ fn dropped_commit_stays_cancelled_after_an_interrupted_update() {
 }
 
 #[test]
+fn branch_that_a_checkout_has_left_is_deleted_after_an_interrupted_update() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    bob.run_json(&["checkout", "--new-branch", "task"]);
+    commit_file(&bob, "task");
+    let git_id = bob.run_git("rev-parse HEAD");
+    bob.run_json(&["checkout", "main"]);
+    // As if the update and then its repair had been killed after they saved their records.
+    for _ in 0..2 {
+        bob.write_file(".git/packed-refs", PACKED_REFS_PLACEHOLDER);
+        bob.run_json(&["status"]);
+        assert_eq!(bob.run_git("branch --list task"), "");
+    }
+    // git's own branch at that commit stays.
+    bob.run_git(&format!("branch task {}", git_id.trim()));
+    bob.run_json(&["checkout", "--new-branch", "other"]);
+    assert_eq!(bob.run_git("rev-parse task"), git_id);
+}
+
+#[test]
 fn replaced_private_branch_keeps_a_ref_after_an_interrupted_update() {
     let (cluster, _alice) = start_project();
     let bob = cluster.clone_agent("bob", &["--no-daemon"]);
