@@ -77,6 +77,7 @@ pub(crate) fn run_tip_checks(session: &Session, operator: &Cli) -> Option<()> {
         random: session.create_random(NODE_NAME),
         tips: Vec::new(),
     };
+    let mut result_count = 0;
     while session.sleep_until(session.recorder.get_time() + RESULT_INTERVAL_MILLISECONDS) {
         // Hubs are replaced during a run. One that was pending may refuse the token for good.
         if let Ok(hubs) = load_hubs(&client_config) {
@@ -95,7 +96,8 @@ pub(crate) fn run_tip_checks(session: &Session, operator: &Cli) -> Option<()> {
             let response = session.record_tips(start, &leaf, document["tips_confirmed"] == true);
             session.expect_success(LEAF_NAME, "branch", response);
         }
-        if runner.random.random_ratio(1, PAUSE_INTERVAL) {
+        result_count += 1;
+        if result_count % PAUSE_INTERVAL == 2 {
             runner.pause_main(&root);
             runner.set_paused(false);
         }
