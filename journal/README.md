@@ -20,6 +20,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [cancelled-commits](design/cancelled-commits.md) | `push` compares git's refs with those that weir wrote, and reads no reflog |
 | [cheap-trees](design/cheap-trees.md) | A mounted tree that costs only its changes |
 | [checking-landings](design/checking-landings.md) | Checking landings |
+| [checking-shared-leaves](design/checking-shared-leaves.md) | Checking shared leaves, tokens and the passed tip under faults |
 | [checkout-writes](design/checkout-writes.md) | How a checkout writes a file |
 | [closed-heads](design/closed-heads.md) | Closed heads that cost nothing |
 | [cold-reads](design/cold-reads.md) | Reads that miss the page cache |
