@@ -41,6 +41,7 @@ A sandbox with a read-only token was meant to keep one, but its leaf refuses the
 |---|---|
 | [A killed update turned weir's own branch into git's](../bugs/git-directory/killed-update-keeps-a-left-branch.md) | Fixed |
 | [A restored leaf served no content to its sandboxes](../bugs/working-trees/restored-leaf-serves-no-mounts.md) | Fixed |
+| [A pause broke a sandbox's command line of 0.5.0](../bugs/commands/older-command-line-cannot-parse-a-pause.md) | Fixed |
 | [A write during a remount blocks the tree](../bugs/working-trees/write-during-a-remount-blocks-the-tree.md) | Open |
 
 The first two needed no new check, only new seeds: `cargo test` always uses the same one.

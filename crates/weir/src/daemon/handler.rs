@@ -141,7 +141,15 @@ impl RequestHandler {
                 || connection.has_streamed.load(Relaxed)
                 || !result.as_ref().is_err_and(|error| error.retryable)
             {
-                return result;
+                return result.map_err(|mut error| {
+                    // The command line of 0.5.0 cannot parse this code.
+                    if error.code == ErrorCode::BranchPaused
+                        && request.version.as_deref() == Some("0.5.0")
+                    {
+                        error.code = ErrorCode::ChecksPending;
+                    }
+                    error
+                });
             }
             if let Some(seconds) = &mut request.timeout_seconds {
                 *seconds = (*seconds - start_time.elapsed().as_secs_f64()).max(0.0);

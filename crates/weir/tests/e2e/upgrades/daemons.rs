@@ -297,3 +297,21 @@ fn previous_command_line_runs_its_hook_and_commits_through_the_current_daemon() 
     previous.run_json(&agent, &["commit", "-m", "Edit"]);
     assert_eq!(get_daemon_version(&agent), CURRENT_VERSION);
 }
+
+#[test]
+fn previous_command_line_reports_a_pause_as_pending_checks_through_the_current_daemon() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("alice", &[]);
+    agent.write_file("file", "first");
+    agent.commit_and_push("Start");
+    (cluster.run_admin_command(&["branch", "pause", "main"])).expect_success();
+    agent.write_file("file", "second");
+    agent.run_json(&["commit", "-m", "Edit", "--branch", "task"]);
+    let command = agent.build_command(&["--json", "land"]);
+    let outcome = previous.convert_command(&command).run();
+    outcome.expect_error(4, "checks_pending");
+    assert_eq!(get_daemon_version(&agent), CURRENT_VERSION);
+}
