@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use foldhash::{HashMap, HashSet};
@@ -22,7 +22,7 @@ use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::index::{Entry, Index, Replacement};
 use crate::index_diff::{IndexDiff, TREE_EXTENSION};
-use crate::input::open_regular_file;
+use crate::input::{open_regular_file, run_beside};
 use crate::monitor::add_monitor_extensions;
 use crate::objects::choose_thread_count;
 use crate::record::Record;
@@ -43,10 +43,21 @@ pub(crate) struct OldIndex {
     pub diff: Option<([Option<Id>; 2], Vec<Change>)>,
 }
 
-/// The inputs of a new index that need no git object, so that they can be read while the trees are written.
-pub(crate) struct IndexBase<'a> {
-    old_index: Index,
-    rewritten_paths: BTreeSet<Vec<u8>>,
+impl OldIndex {
+    /// Returns the index at `path`, unless it is absent or unreadable.
+    pub(crate) fn load_file(&self, files: &Files, path: &Path) -> Option<Index> {
+        let record = Record::default();
+        Index::load(
+            path,
+            &CommitGraph::open(files, &record),
+            self.verifies_checksum,
+        )
+        .ok()?
+    }
+}
+
+/// What a new index needs from the working tree. It is read while the trees are written and compared.
+struct FileStats<'a> {
     scan: Scan,
     /// The files that the move has written, sorted by path.
     files: Vec<(&'a [u8], Option<FileState>)>,
@@ -61,44 +72,24 @@ pub(crate) struct StagedFiles<'a> {
     conflict_stages: Vec<Replacement<'a>>,
 }
 
-impl<'a> IndexBase<'a> {
-    /// `changes` are those of the move, as far as they are known.
-    pub(crate) fn read(
-        files: &Files,
-        target: &Target<'_>,
-        old: OldIndex,
-        changes: &'a [Change],
-    ) -> Result<Self> {
-        let old_index = old.index.or_else(|| {
-            let (record, path) = (Record::default(), files.join(DISCARDED_INDEX_FILE));
-            Index::load(
-                &path,
-                &CommitGraph::open(files, &record),
-                old.verifies_checksum,
-            )
-            .ok()?
-        });
-        let scan = (target.scan_tree)()?;
-        let files = changes.iter().filter(|change| change.new.is_some());
-        let files = Vec::from_iter(files.map(|change| (&*change.path, change.new)));
-        Ok(Self {
-            stats: read_stats(target, &scan, &files, |path, _| scan.is_unchanged(path))?,
-            old_index: old_index.map_or_else(Index::create_empty, Ok)?,
-            rewritten_paths: old.rewritten_paths,
-            scan,
-            files,
-        })
-    }
-
-    /// Writes the index of `trees` to a temporary file. Returns its path, and whether it has exactly the files of the
-    /// checked-out manifest. The entries that stay keep their stat data. The flags of `kept_state` stay.
-    pub(crate) fn write_index(
-        &self,
-        files: &Files,
-        target: &Target<'_>,
-        (staged, kept_state): (StagedFiles<'_>, &IndexState),
-        mut trees: TreeBuilder<'_>,
-    ) -> Result<(PathBuf, bool)> {
+/// Writes the index of the trees from `receive_trees`, if there are any, to a temporary file. Returns its path, and whether
+/// it has exactly the files of the checked-out manifest. `changes` are those of the move, as far as they are known.
+///
+/// The entries that stay keep their stat data. The flags of `kept_state` stay.
+pub(crate) fn write_index<'a>(
+    files: &Files,
+    target: &Target<'_>,
+    (mut old, kept_state): (OldIndex, &IndexState),
+    changes: &[Change],
+    receive_trees: impl FnOnce() -> Option<(StagedFiles<'a>, TreeBuilder<'a>)>,
+) -> Result<Option<(PathBuf, bool)>> {
+    let old_index = (old.index.take())
+        .or_else(|| old.load_file(files, &files.join(DISCARDED_INDEX_FILE)))
+        .map_or_else(Index::create_empty, Ok)?;
+    let compare_trees = || {
+        let Some((staged, mut trees)) = receive_trees() else {
+            return Ok(None);
+        };
         let equals_head = trees.root_id == staged.head_tree_id
             && staged.paths.is_empty()
             && !trees.root_id.is_empty_tree();
@@ -108,19 +99,53 @@ impl<'a> IndexBase<'a> {
             unstored_ids = trees.list_edited_ids();
             unstored_ids.insert(trees.root_id);
         }
-        let mut diff = IndexDiff::compute(&self.old_index, trees.root_id, &unstored_ids, |id| {
+        let diff = IndexDiff::compute(&old_index, trees.root_id, &unstored_ids, |id| {
             trees.read_tree(id)
         })?;
+        Ok(Some((staged, diff, equals_head)))
+    };
+    let (Some((staged, diff, equals_head)), Some(stats)) =
+        run_beside(compare_trees, Some(|| FileStats::read(target, changes)))?
+    else {
+        return Ok(None);
+    };
+    let path = stats.write_index(
+        files,
+        target,
+        (staged, kept_state),
+        diff,
+        &old.rewritten_paths,
+    )?;
+    Ok(Some((path, equals_head)))
+}
+
+impl<'a> FileStats<'a> {
+    fn read(target: &Target<'_>, changes: &'a [Change]) -> Result<Self> {
+        let scan = (target.scan_tree)()?;
+        let files = changes.iter().filter(|change| change.new.is_some());
+        let files = Vec::from_iter(files.map(|change| (&*change.path, change.new)));
+        Ok(Self {
+            stats: read_stats(target, &scan, &files, |path, _| scan.is_unchanged(path))?,
+            scan,
+            files,
+        })
+    }
+
+    /// Applies `diff` to its index, and returns the path of the result.
+    fn write_index(
+        &self,
+        files: &Files,
+        target: &Target<'_>,
+        (staged, kept_state): (StagedFiles<'_>, &IndexState),
+        mut diff: IndexDiff<'_>,
+        rewritten_paths: &BTreeSet<Vec<u8>>,
+    ) -> Result<PathBuf> {
         let tree_extension = std::mem::take(&mut diff.tree_extension);
         // An edit of the same size in the second of a file's stat data would go unnoticed once the index is newer.
-        let paths = (self.scan.changed_paths.iter().chain(&self.rewritten_paths))
+        let paths = (self.scan.changed_paths.iter().chain(rewritten_paths))
             .chain(kept_state.hidden_files.keys().map(|path| &path.0))
             .map(|path| &path[..])
-            .chain(
-                self.old_index
-                    .iterate_irregular_entries()
-                    .map(Entry::get_path),
-            )
+            .chain(diff.index.iterate_irregular_entries().map(Entry::get_path))
             .chain(staged.paths.iter().copied());
         let differences = diff.differences.iter().zip(&diff.entry_indexes);
         let rows = (differences.map(|((path, file), &index)| (&path[..], *file, index)))
@@ -145,7 +170,7 @@ impl<'a> IndexBase<'a> {
             replacements.extend(staged.conflict_stages);
             replacements.sort_by_key(|replacement| replacement.path);
         }
-        let index = self.old_index.splice(&replacements);
+        let index = diff.index.splice(&replacements);
         let (file, path) = files.create_temporary_file("index")?;
         let mut modified_time = self.scan.time;
         index.write_to(&file, || {
@@ -156,7 +181,7 @@ impl<'a> IndexBase<'a> {
         })?;
         // git trusts the stat data only of files that are older than the index.
         file.set_modified(modified_time)?;
-        Ok((path, equals_head))
+        Ok(path)
     }
 
     /// Sets the stat data of the sorted `replacements`, and reads what [`Self::read`] has not.

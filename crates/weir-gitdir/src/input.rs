@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use weir_format::limits::MAX_SANDBOX_GIT_MEMORY_BYTES;
+use weir_os::threads::run_concurrently;
 
 /// The memory that a byte of text or of an object is charged for, which includes its parsed form.
 pub(crate) const PARSED_BYTE_COST: u64 = 4;
@@ -129,6 +130,25 @@ pub(crate) fn read_array<const LENGTH: usize>(
 /// Returns `error` with `path` before its message.
 pub(crate) fn add_path(error: &io::Error, path: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// As [`run_concurrently`], for a `background` that may be absent and is charged to this thread's [`ReadBudget`].
+pub(crate) fn run_beside<Foreground, Background: Send>(
+    foreground: impl FnOnce() -> crate::Result<Foreground>,
+    background: Option<impl FnOnce() -> crate::Result<Background> + Send>,
+) -> crate::Result<(Foreground, Option<Background>)> {
+    if background.is_none() {
+        return Ok((foreground()?, None));
+    }
+    let (background, budget) = (
+        parking_lot::Mutex::new(background),
+        ReadBudget::get_current(),
+    );
+    let (foreground, background) = run_concurrently(foreground, || {
+        let _scope = budget.as_ref().map(ReadBudget::enter_scope);
+        background.lock().take().map(|work| work()).transpose()
+    });
+    Ok((foreground?, background?))
 }
 
 #[cfg(test)]

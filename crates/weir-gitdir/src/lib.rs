@@ -57,7 +57,7 @@ use weir_history::{Change, History, PickDirection};
 use weir_protocol::Tag;
 
 pub use self::buffer::release_idle_buffers;
-pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrivateChanges};
+pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrefetchedIndex, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
 pub use self::input::{ReadBudget, ReadScope};

@@ -3,36 +3,19 @@
 use std::mem::take;
 use std::sync::mpsc;
 
-use parking_lot::Mutex;
 use weir_os::files::sync_directory;
-use weir_os::threads::run_concurrently;
 
 use super::GitDirectory;
 use crate::barrier::{Barrier, GuardedFile, GuardedRefs};
 use crate::files::PRIVATE_DIRECTORY;
 use crate::index_state::IndexVersion;
-use crate::index_update::{IndexBase, stage_files};
+use crate::index_update::{stage_files, write_index};
+use crate::input::run_beside;
 use crate::migration::{migrate_commits, replace_migrated_ids};
 use crate::record::{RECORD_VERSION, Record};
 use crate::tree::TreeBuilder;
 use crate::update::{exclude_metadata_directory, prepare_refs, read_old_state, write_history};
-use crate::{IndexState, ReadBudget, Result, Target};
-
-/// As [`run_concurrently`], for a `background` that may be absent and is charged to this thread's [`ReadBudget`].
-fn run_beside<Foreground, Background: Send>(
-    foreground: impl FnOnce() -> Result<Foreground>,
-    background: Option<impl FnOnce() -> Result<Background> + Send>,
-) -> Result<(Foreground, Option<Background>)> {
-    if background.is_none() {
-        return Ok((foreground()?, None));
-    }
-    let (background, budget) = (Mutex::new(background), ReadBudget::get_current());
-    let (foreground, background) = run_concurrently(foreground, || {
-        let _scope = budget.as_ref().map(ReadBudget::enter_scope);
-        background.lock().take().map(|work| work()).transpose()
-    });
-    Ok((foreground?, background?))
-}
+use crate::{IndexState, Result, Target};
 
 impl GitDirectory {
     /// Carries out the pending update, and lets git run again. After an error the update stays pending for the next
@@ -92,17 +75,13 @@ impl GitDirectory {
             let refs = prepare_refs(files, &mut record, target, (old, history), has_moved)?;
             self.publish_refs(record, &refs, &barrier, has_moved)
         };
-        let write_index = old_index.map(|old| {
+        let write_new_index = old_index.map(|old| {
             let mut files = files.clone();
             files.temporary_prefix = "next";
-            move || {
-                let base = IndexBase::read(&files, target, old, changes)?;
-                let write_index =
-                    |(staged, trees)| base.write_index(&files, target, (staged, kept_state), trees);
-                receiver.recv().ok().flatten().map(write_index).transpose()
-            }
+            let receive_trees = move || receiver.recv().ok().flatten();
+            move || write_index(&files, target, (old, kept_state), changes, receive_trees)
         });
-        let ((), index) = run_beside(write_objects_and_refs, write_index)?;
+        let ((), index) = run_beside(write_objects_and_refs, write_new_index)?;
         let index = index.flatten();
         // Reading that index would find nothing.
         if let Some((path, true)) = &index

@@ -210,7 +210,7 @@ impl<'a> SplicedIndex<'a> {
         write_slices(&mut slices)
     }
 
-    /// Writes the index to the empty `file`. Another thread writes the entries while this one hashes them and runs
+    /// Writes the index to the empty `file`. Another thread hashes the entries while this one writes them and runs
     /// `build_extensions`.
     ///
     /// The checksum keeps a concurrent `git status` from putting back the index that it read earlier.
@@ -219,15 +219,14 @@ impl<'a> SplicedIndex<'a> {
         file: &File,
         build_extensions: impl FnOnce() -> Result<Vec<Extension>>,
     ) -> Result<()> {
-        let build_suffix = || -> Result<_> {
-            let mut suffix = self.encode_extensions(build_extensions()?);
-            let hasher = self.iterate_parts().fold(Sha1::new(), Sha1::chain_update);
-            suffix.extend(hasher.chain_update(&suffix).finalize());
-            Ok(suffix)
-        };
-        let (suffix, result) = run_concurrently(build_suffix, || self.write_entries(file));
+        let ((extensions, result), hasher) = run_concurrently(
+            || (build_extensions(), self.write_entries(file)),
+            || self.iterate_parts().fold(Sha1::new(), Sha1::chain_update),
+        );
         result?;
-        Ok(file.write_all_at(&suffix?, self.byte_count as u64)?)
+        let mut suffix = self.encode_extensions(extensions?);
+        suffix.extend(hasher.chain_update(&suffix).finalize());
+        Ok(file.write_all_at(&suffix, self.byte_count as u64)?)
     }
 }
 

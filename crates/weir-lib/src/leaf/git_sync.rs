@@ -116,6 +116,7 @@ pub(super) fn run_synchronized<T>(
 ) -> ApiResult<T> {
     let attaches_head = access == TreeAccess::Checkout;
     let needs_checked_head = matches!(access, TreeAccess::Write | TreeAccess::Checkout);
+    let may_move = needs_checked_head || access == TreeAccess::Overwrite;
     let access = match access {
         TreeAccess::Checkout | TreeAccess::Invalidate => TreeAccess::Write,
         access => access,
@@ -184,17 +185,24 @@ pub(super) fn run_synchronized<T>(
         )?);
     }
     let written_files = parking_lot::Mutex::default();
-    let result = operation(weir_worktree::TreeContext {
-        git: git.as_ref(),
-        written_files: Some(&written_files),
-        ..tree_context
-    });
+    let run_operation = || {
+        operation(weir_worktree::TreeContext {
+            git: git.as_ref(),
+            written_files: Some(&written_files),
+            ..tree_context
+        })
+    };
+    let (result, index) = match guard.as_ref().filter(|_| may_move) {
+        Some(directory) => directory.prefetch_index(run_operation),
+        None => (run_operation(), Default::default()),
+    };
     drop(git);
     if access.changes_tree() {
         *session.write_end_time.lock() = Some(std::time::SystemTime::now());
     }
     if let Some(directory) = &mut *guard {
         directory.add_written_files(written_files.into_inner());
+        directory.keep_index(index);
     }
     if access.changes_tree() && result.is_ok() {
         let position = build_position(&tree.get_last_state());
