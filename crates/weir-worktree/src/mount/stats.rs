@@ -8,6 +8,9 @@ use super::protocol::{ControlRequest, StoredStat};
 use crate::Result;
 use crate::disk::Disk;
 
+/// The buffers of a larger request would not fit the processor's cache, and each of their pages would fault.
+const PATHS_PER_REQUEST: usize = if cfg!(test) { 2 } else { 2048 };
+
 /// What `lstat` shows of an unedited file of a mounted tree, and its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MountedStat {
@@ -39,26 +42,26 @@ pub(super) fn read_stats(
     if connection.version == 0 {
         return Ok(None);
     }
-    if paths.is_empty() {
-        return Ok(Some(Vec::new()));
+    let mut stats = Vec::with_capacity(paths.len());
+    for paths in paths.chunks(PATHS_PER_REQUEST) {
+        let request = paths.iter().map(|path| Bytes::copy_from_slice(path));
+        let reply: Vec<Option<StoredStat>> =
+            connection.send_request(&ControlRequest::ReadStats(request.collect()))?;
+        let mount_points = disk.list_mount_points()?;
+        stats.extend(paths.iter().zip(reply).map(|(path, stat)| {
+            let (file, inode, size, attributes) = stat.filter(|_| !mount_points.contains(path))?;
+            Some(MountedStat {
+                file,
+                device: disk.device,
+                inode,
+                size,
+                permissions: attributes.permissions,
+                user_id: attributes.user_id,
+                group_id: attributes.group_id,
+                modified: attributes.modified,
+                changed: attributes.changed,
+            })
+        }));
     }
-    let request = paths.iter().map(|path| Bytes::copy_from_slice(path));
-    let stats: Vec<Option<StoredStat>> =
-        connection.send_request(&ControlRequest::ReadStats(request.collect()))?;
-    let mount_points = disk.list_mount_points()?;
-    let stats = paths.iter().zip(stats).map(|(path, stat)| {
-        let (file, inode, size, attributes) = stat.filter(|_| !mount_points.contains(path))?;
-        Some(MountedStat {
-            file,
-            device: disk.device,
-            inode,
-            size,
-            permissions: attributes.permissions,
-            user_id: attributes.user_id,
-            group_id: attributes.group_id,
-            modified: attributes.modified,
-            changed: attributes.changed,
-        })
-    });
-    Ok(Some(stats.collect()))
+    Ok(Some(stats))
 }

@@ -180,7 +180,9 @@ fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
     let (mut stats, mut unsized_rows) = (Vec::with_capacity(paths.len()), Vec::new());
     let mut cursor = DirectoryCursor::default();
     let find_child = |parent, name: &[u8]| state.table.find_child(parent, name);
-    let mut written_files = state.written_files.iter().peekable();
+    let precedes_paths = |(path, _): &(Bytes, NodeId)| Some(path) < paths.first();
+    let start_index = state.written_files.partition_point(precedes_paths);
+    let mut written_files = state.written_files[start_index..].iter().peekable();
     for (index, path) in paths.iter().enumerate() {
         while written_files.next_if(|(other, _)| other < path).is_some() {}
         let written_file = written_files.next_if(|(other, _)| other == path);
