@@ -186,7 +186,9 @@ fn the_stats_of_unedited_files_equal_those_of_lstat() {
 #[test]
 fn stats_of_the_files_of_an_update_follow_a_later_rename() {
     run_mounted(|| {
-        let mut fixture = Fixture::with_files(false, &[("a", "first"), ("b", "second")]);
+        let mut fixture = Fixture::with_files(false, &[("a", "")]);
+        let id = fixture.store_files(None, &make_files(&[("a", "first"), ("b", "second")]));
+        fixture.checkout(id).unwrap();
         fs::rename(fixture.get_path("a"), fixture.get_path("b")).unwrap();
         let stats = fixture.run(|tree, _| tree.kind.read_mounted_stats(tree, &[b"a", b"b"]));
         let sizes = (stats.unwrap().unwrap().into_iter()).map(|stat| Some(stat?.size));
