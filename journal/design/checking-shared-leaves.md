@@ -42,6 +42,7 @@ A sandbox with a read-only token was meant to keep one, but its leaf refuses the
 | [A killed update turned weir's own branch into git's](../bugs/git-directory/killed-update-keeps-a-left-branch.md) | Fixed |
 | [A restored leaf served no content to its sandboxes](../bugs/working-trees/restored-leaf-serves-no-mounts.md) | Fixed |
 | [A pause broke a sandbox's command line of 0.5.0](../bugs/commands/older-command-line-cannot-parse-a-pause.md) | Fixed |
+| [A sandbox's command was forbidden during a remount](../bugs/working-trees/remount-forbids-a-connected-client.md) | Fixed |
 | [A write during a remount blocks the tree](../bugs/working-trees/write-during-a-remount-blocks-the-tree.md) | Open |
 
 The first two needed no new check, only new seeds: `cargo test` always uses the same one.
@@ -50,6 +51,7 @@ The first two needed no new check, only new seeds: `cargo test` always uses the 
 
 - We took `possibly_damaged` after a server's kill for a bug, since the machine has passthrough. The first open of an unedited file never uses it, as documented.
 - A store through a mapping of a dead mount ends the checker with SIGBUS. It now reads the byte from a pipe into the mapping, which gives `EFAULT`.
+- An agent that was stopped during `close HEAD --push` ran the same command line for a later task, and got the documented error of a retry. It now names the commit.
 - A command line of 0.5.0 drops `passed_tip` from its daemon's answer, which looked like a leaf that never converged.
 
 ## Stalls that we did not explain

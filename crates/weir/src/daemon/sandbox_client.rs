@@ -55,6 +55,8 @@ pub(crate) struct Acknowledgement {
 pub(super) struct SandboxClient {
     pub thread: ConfinedThread,
     mount_table: MountTable,
+    /// The device of the tree's mount just before `mount_table` was read.
+    device: (u32, u32),
 }
 
 /// Fails if `operation` needs the leaf's own socket.
@@ -80,6 +82,7 @@ impl SandboxClient {
         let is_at_export = (request.tree.as_deref()).is_none_or(|path| path == tree.directory);
         let directory = is_at_export.then_some(&*tree.directory);
         Ok(Self {
+            device: read_device(&tree.root).with_path(&tree.directory)?,
             mount_table: read_client_mount_table(connection, directory)?,
             thread: tree.confine_thread()?,
         })
@@ -101,6 +104,11 @@ impl SandboxClient {
             None => roots.find(|root| *root != tree.root),
         };
         let Some(root) = root else {
+            if (major, minor) != self.device {
+                let message = "the tree has been mounted again since this connection began";
+                return Err(ApiError::new(ErrorCode::Unavailable, message)
+                    .with_hint("run the command again, on a new connection"));
+            }
             let path = request.tree.as_deref().unwrap_or(Path::new("the caller"));
             let message = format!("{} is not the tree of this socket", path.display());
             return Err(ApiError::new(ErrorCode::Forbidden, message).with_hint(

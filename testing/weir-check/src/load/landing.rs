@@ -105,7 +105,8 @@ impl<'a> LandingAgent<'a> {
                 let id: Id = self
                     .commit_edit(&["--push"])
                     .and_then(|document| self.get_field(&document, "id"))?;
-                let document = self.run_command(&["close", "HEAD", "--push"])?;
+                // With `HEAD`, this would repeat a command that an earlier start of the agent has left unfinished.
+                let document = self.run_command(&["close", &id.to_string(), "--push"])?;
                 let closing_id = self.record_push(&document)?;
                 self.session
                     .recorder

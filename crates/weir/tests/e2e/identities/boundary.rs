@@ -36,6 +36,25 @@ fn describe_files(path: &Path) -> Vec<String> {
 }
 
 #[test]
+fn a_connection_from_before_a_new_mount_gets_a_retryable_error() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    let request = json!({ "operation": "status" });
+    let mut client = SocketClient::connect(&sandbox.to_agent());
+    assert!(client.send_request(&request)["result"].is_object());
+    let pid_path = host.list_private_roots()[0].join(".weir/mount/server.pid");
+    let pid = fs::read_to_string(pid_path).unwrap();
+    let pid = pid.trim().parse().unwrap();
+    crate::support::send_signal(pid, crate::support::Signal::KILL);
+    crate::support::wait_until("the tree is mounted again", || {
+        !crate::support::is_process_running(pid)
+            && sandbox.try_json("status").exit_status == Some(0)
+    });
+    let reply = client.send_request(&request);
+    assert_eq!(reply["error"]["code"], "unavailable", "{reply}");
+}
+
+#[test]
 fn a_sandbox_sees_no_state_and_cannot_change_its_weir_directory() {
     let Some(host) = Host::start() else { return };
     let sandbox = host.add_sandbox("agent");
