@@ -3,17 +3,17 @@
 ## Problem
 
 The target is 30,000 agents on 1,000 shared leaves, at 50,000 pushes and 2,000 landings a minute, with a handoff p99 of 1 s. The cluster's budget allowed one run of it, so each part was first tried on one machine:
-the hubs' tokens, one hub's connections, and a leaf that follows 33 landings a second. That machine had a load average of 100 to 340 from builds, so the figures below are from two reserved cores, or are CPU times.
+the hubs' tokens, one hub's connections, and a leaf that follows 33 landings a second. That machine had a load average of 100 to 340 from builds, so the figures below are from two reserved cores, or are CPU times, unless they name an idle machine.
 
 ## The hubs
 
 | Part | Finding | Change |
 |---|---|---|
-| A start with 30,000 tokens | It verified each signature on one thread before it listened, which is the whole outage when every hub restarts | All cores verify. From the store's opening to listening, in three alternated runs on two cores: 1.33, 1.80 and 1.64 s before; 0.99, 0.98 and 1.04 after |
+| A start with 30,000 tokens | It verified each signature on one thread before it listened, which is the whole outage when every hub restarts | All cores verify. From the store's opening to listening, in three alternated runs on two cores: 1.33, 1.80 and 1.64 s before; 0.99, 0.98 and 1.04 after. `cluster up` of two hubs on 16 idle cores, also alternated and with other changes: 2,433, 2,386 and 2,380 ms; 934, 834 and 938 |
 | Creating them, 30 in a push | Each push copies the map of all tokens. A hub's CPU for one grew from 7 ms with under 7,500 tokens to 13 ms with 30,000 | None. It is paid once, and a fleet that makes a token for each sandbox [issues](confined-tokens.md) them |
 | 4,250 connections of 2,000 tokens, under 20,000 pushes and 2,000 landings a minute | 0.35 cores, of which the state machine's thread had 0.13, and 270 MB. No loop over the connections runs more often than the tick | None |
 | All 50,000 pushes, on each of three hubs | 0.7 cores, and 635 MB after 140 s | None |
-| A restart of every hub under 4,800 tokens | Only pulls failed, with a retryable error. Tokens reconnect at their next use, so after 10 s a hub had a quarter of its earlier descriptors | None |
+| Faults under 6,000 tokens, on an idle machine | [No agent's request failed](../../docs/performance/fleet.md#the-hubs-share-of-a-large-fleet), and a restart of every hub delayed them by 0.9 s at p99. A token reconnects at its next use, so there is no storm | None |
 
 A note in the store that lists the verified records would make a start's cost independent of the tokens. It would also be a second source of trust in the admin key, so it was not built.
 
@@ -32,8 +32,22 @@ A note in the store that lists the verified records would make a start's cost in
 The core was 44% busy: 19% with commands, 6% with the mounts' updates, 3% with the shared packs, and 3.5% with the leaf's replication. No function had over 1.3%.
 A checkout changes three times the files of one at 3,000 agents, since `main` moves four times as fast and each agent works at the same rate. The slowest handoff was a conflicting merge, whose commit read every merged file through the mount.
 
+With two idle cores for each of four leaves, a disk, and the later work on `.git`, merges and the mount's updates, a run of 80 s gave 218 ms at p50 and 990 at p99 for 260 handoffs. `.git` was still 40% of the time.
+
 A merge of [shared packs](shared-git-packs.md) held the lock under which any new pack is written. While it runs, nothing packs the new blobs, and after 1.5 s at this rate a checkout lacks 256 and needs a shared pack of its own. It then waited for the whole merge.
 A merge now has a temporary file of its own, and no lock. That was found by reading, after a run on busy cores in which `.git` took up to 9 s, and its gain is not measured.
+
+## 124 clones beside the hubs
+
+An [earlier flood](stale-leaves.md) had failed 32 other operations, and the disk was the suspect. `fleet overload --floods clones --concurrent-clones 124` ran twice on an idle machine, for 20 s, with the clones on its disk.
+
+| The three hubs' stores | Acknowledgement, p50 / p99 | Landing, p50 | Failed requests |
+|---|---|---|---|
+| In memory | 1.0 / 5.4 s | 5.7 s | 1 |
+| On the clones' disk | 4.0 / 14.8 s | 10.8 s | 5; a hub heard no other voter |
+
+So the disk is only part of it. The clones also took over 20 of the 32 cores, which the hubs shared, and the second run's host withheld some CPU. The failures are timeouts of hubs that a machine's other processes starve.
+These runs cannot show how much of the delay a hub on its own machine would have.
 
 ## The benchmark
 
