@@ -13,11 +13,11 @@ No tree has a cache in memory. The previous index file and the previous commit's
 |---|---|
 | What has git staged? | The index's `TREE` extension has an id for each directory without a staged change. If the root's is the commit's, only the entries' flags are read |
 | The new trees | Each is a byte-level edit of the previous commit's tree object, read back from the pack |
-| The new index | The same comparison, against the new tree, gives the entries to replace. The others, and their part of `TREE`, are copied as bytes |
+| The new index | The same comparison, against the new tree, gives the entries to replace. The others are hashed and written from the old index's bytes, and their part of `TREE` is copied |
 | Stat data | Kept, unless the scan reports the file, which zeroes it, or weir has rewritten the file. New entries take the mount server's attributes, or one `fstatat`, while the trees are written |
-| Writing | One thread builds the index and another hashes it, while a third finishes the pack and syncs the record and the refs |
+| Writing | The old index is read during the command. One thread writes the new one and another hashes it, while a third finishes the pack and syncs the record and the refs |
 
-A version 4, split or sparse index is converted through gitoxide, and has no cached trees afterwards. So is one that a pending merge has staged. Such an update reads every tree, and no file.
+A version 4, split or sparse index is converted through gitoxide, and has no cached trees afterwards. Such an update reads every tree, and no file.
 
 ## Options
 
@@ -48,7 +48,7 @@ The first five rows are from a prototype in C, on two cores of a busy machine. I
 | A reused buffer | 1.6 to 2.9 | |
 
 Huge pages alone came first, since they cost an idle daemon nothing. In the daemon, at a load average of 130, loading and splicing still took 28 ms of CPU, most of it where a buffer is first written.
-The likely cause is that the host takes free huge pages back. So a process keeps two buffers for a minute, for all its trees. The gain of that alone was not measured.
+The likely cause is that the host takes free huge pages back. So a process keeps three buffers for a minute, for all its trees. The gain of that alone was not measured.
 
 ## Without leases
 
@@ -102,11 +102,59 @@ commit, and every id depends on the commits at the cut. So each update wrote 100
 Now a manifest that has a whole commit keeps its parents, an old cut stays, and the limit counts only new manifests, until the history has grown by 1,000. That, and reading the tree's saved state once and not for each commit, gave 13 ms
 in round 14 and 22 in round 24, with 770 commits. What still grows is the walk of the history and the record, at about 20 µs for each commit, which the cut bounds.
 
+## The fleet's updates
+
+At full size the two updates were 89 of a handoff's 230 ms. **The guess was that the receiver's went to trees and stat data, which a leaf could compute once for all its trees.** A profile of two daemons under
+`fleet local --shared` said otherwise. At a median of 500 to 650 changed files, over half was work for all 60,000 entries. Lengths from the store were 1%, since the leaf caches them.
+
+These are samples of 1.4 ms of CPU in 75 s, in one run each before and after, on a busy host and tmpfs. The leaf's own thread, which did not change, had 1,301 and 1,331.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Splicing | 502 | 41 | The new index is a list of ranges, for `writev` and the hash. Most of the old cost was page faults of its second buffer, whenever two updates overlapped |
+| The untracked cache | 521 | 117 | Its directories come from `TREE`, and not from a pass over all entries |
+| Writing the index | 834 | 642 | None but `writev`. It is the kernel's allocation of pages |
+| Reading it | 455 | 362 | A third spare buffer. It now runs beside the command's own work and fsyncs |
+| Comparing it with the trees | 358 | 303 | Modes are matched without `memcmp`. It now runs beside the stat data, which in one timeline of 10,000 files it had followed for 11 to 17 ms |
+| Hashing it; editing trees; pruning in the background | About 570; 740; 580 | About 560; 820; 765 | None |
+
+The stage `git` at p50 went from 26 ms to 17 and 21 for the sender, and from 45 to 32 and 43 for the receiver, in one run before and two after. The host's load varied by more than that, so this is no controlled comparison.
+In three alternated runs of `working-loop git-directory` there, a commit's stage took 19 to 28 ms before and 12 to 16 after. A checkout of 10 files showed no gain beyond the noise.
+
+**In a small tree the cost is disk requests.** `strace` showed that ext4 starts a write in each rename of a new small file over another: three placeholders, and the text of the pending marker, which nothing read any more.
+The placeholders are now links to three templates, and the text is gone. The refs' fsyncs no longer wait for the scan and its clock tick. Neither change was timed alone, since the host's disk was saturated.
+A directory's fsync and three of files remain.
+
+| Not built | Why |
+|---|---|
+| Trees of `main` in the shared packs | It would save at most the trees' and the pruning's third of the CPU time, and each rebuild would have to know every tree's commits |
+| A cache of tree objects in the daemon | Reading them is about 3 of 12 µs for each changed file, and a tenfold fleet would need over 20 MB |
+| A null checksum, filled in later | A `git status` that reads one index and compares during the next one's null window would put the old index back |
+| Answering a commit before its index is written | The next git command would fail on the placeholders |
+
+## A merge that conflicts
+
+It took 782 ms at p50 at full size. **The guess was work that grows with the tree. It grew with the merged files,** each of which is an uncommitted change while the merge is pending.
+The scan examined and hashed each through the mount, the index's stat data hashed it again, and the commit read it a third time, to look for credentials.
+
+Now the mount's server says which files it serves from the store, in one request, and none of those is read. The index of a pending merge also keeps the cached trees of the unchanged directories,
+and the five comparisons that read its state share their tree objects. These are ms for 3,500 of 60,000 files, on two pinned cores of a busy host and tmpfs:
+
+| Version | The merge | The commit of its resolution |
+|---|---|---|
+| Before; three runs | 1,202 to 1,263 | 567 to 721 |
+| The cached trees, and no second hash; one run | 1,003 | 680 |
+| No read of a stored file; one run, under the profiler | 722 | 443 |
+| No `lstat` of one either, and shared tree objects; three runs, alternated with the first row | 208 to 396 | 295 to 540 |
+
+A clean merge took 91 to 145 ms before and 110 to 124 after, so it gained nothing measurable. What remains of a conflict is spread out: the added and deleted files, which are still examined through the mount,
+lookups in the tree's own index, the comparisons at about 80 ms, and the commit's repetition of the merge. A plain tree still reads each merged file.
+
 ## What remains
 
 | Cost | ms | What stands in the way |
 |---|---|---|
-| Every update: hashing 5.6, writing 3.7, reading and copying 2.7, the untracked cache | About 15 of CPU | The index is one file of 7 MB. libgit2 and dulwich read no split index, and verify the checksum |
+| Every update: hashing 5.6, writing 3.7, reading 2.5, the untracked cache 0.8 | About 13 of CPU | The index is one file of 7 MB. libgit2 and dulwich read no split index, and verify the checksum |
 | 4,800 files: 3,000 trees, each read, hashed, packed and compared | About 35 | A leaf's trees check out different fork points, so they have few new trees in common. Packing the trees of `main`'s tips in the background would take them off the handoff, but costs more CPU in all |
 | 4,800 files: stat data | About 28 | The mount's server asks the daemon for each new file's length, and that reads the store |
 | A new tree: 60,000 stat data 95, the difference from the empty tree 29, comparing and splicing 38 | About 200 | Stat data is each tree's own, so a template index could replace only the second and the third. Shared tree objects would save 29 ms of CPU beside the stat data. Neither was built |

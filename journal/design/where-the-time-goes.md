@@ -117,8 +117,8 @@ So the untracked cache is nearly all of the gain. The searches, and the p99 to t
 
 | Cost, of the fastest 90%'s 230 ms | Measured | Limit | What would remove it |
 |---|---|---|---|
-| The receiver's `.git` | 57 | 12 | Each tree hashes and writes the same tree objects of `main`, and each changed file's stat data reads its length from the store ([profile](git-index.md)). A leaf could do both once for all trees. Not tried |
-| The sender's `.git` | 32 | 0 | It writes the 7 MB index for three files before the commit's answer, although the receiver needs only the push. An earlier answer would let the sender's next git command see an old index. Not tried |
+| The receiver's `.git` | 57 | 12 | Each tree hashes and writes the same tree objects of `main`, and each changed file's stat data reads its length from the store ([profile](git-index.md)). A leaf could do both once for all trees. A profile showed [other costs first](git-index.md#the-fleets-updates) |
+| The sender's `.git` | 32 | 0 | It writes the 7 MB index for three files before the commit's answer, although the receiver needs only the push. An earlier answer would let the sender's next git command see an old index. It has [become cheaper](git-index.md#the-fleets-updates) |
 | `git status` | 52 | 31 | Only a smaller index, which git's format does not allow without a split or sparse one |
 | The checkout's other stages, and the reads | 41 | 10 | Not profiled at this size |
 | The sender's scan | 16 | 2 | Not profiled at this size |
