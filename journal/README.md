@@ -51,6 +51,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [finding-damage](design/finding-damage.md) | Damage that nobody was told of |
 | [fleet-on-machines](design/fleet-on-machines.md) | The fleet workload on real machines |
 | [where-the-time-goes](design/where-the-time-goes.md) | A handoff at full size: its limit, its phases, and why the slowest are slow |
+| [release-comparison](design/release-comparison.md) | 0.6.0 beside 0.5.0 on the performance pages' benchmarks, and each regression |
 | [fleet-workload](design/fleet-workload.md) | The fleet workload |
 | [following](design/following.md) | How 250 leaves follow one hub |
 | [full-replica-handoff](design/full-replica-handoff.md) | The handoff between 3,000 full replicas |

@@ -12,13 +12,13 @@ The commands are those of [the performance pages](../../docs/performance.md#othe
 - **Series A** (`db053195`) ran eight sequences of benchmarks at once, on disjoint cores. One had the disk, and the others tmpfs. They shared caches and memory bandwidth, and a slower benchmark shifted its successors beside other neighbours.
 - **Series B** (`382eea8e`) ran one benchmark at a time, on the disk. In the first pair of runs the virtual CPUs waited 264 and 136 s for the host, and at most 10 s in the others.
 
-Each release ran its own `weir-bench`, except for HTTP, ageing, floods, small pushes and landings, where today's drove both.
+Both predate [outlines on hubs](outlines-on-hubs.md). Each release ran its own `weir-bench`, except for HTTP, ageing, floods, small pushes and landings, where today's drove both.
 
 ## The regressions
 
 **1. Every command that moves `HEAD` waits for `.git`.** 0.5.0 did that only in a tree in which git had run, and these benchmarks never run it. A handoff ends with `git status`, so this release always does that work within the command.
 A caller that never runs git pays for it and gains nothing, unless it clones with `--no-git`.
-In a tree of one file the stage `git` took 20 to 47 ms on a busy machine, so most of it is a fixed cost.
+In a tree of one file the stage `git` took 19 to 47 ms on a busy machine, so most of it is a fixed cost.
 
 | Series A, ms | 0.5.0 | 0.6.0 |
 |---|---|---|
@@ -53,6 +53,18 @@ Commit `dbd1a4ec` had replaced a `statx` of each changed directory with one read
 | `statx` for every update of a plain tree | A checkout of 4,800 files would examine 3,000 directories |
 | **`statx` for at most 64 paths of a plain tree** | Chosen. Both ways ask the same question of the same directories |
 
+
+**After that fix, and after the update of `.git` was made cheaper,** the quiet machine was not available. These are medians of 60 two-file handoffs through the socket API, in ms, in three alternated runs on two reserved cores
+of a busy machine with about 280 mounts, on tmpfs. The last column has no LTO, unlike the second, and its second run was disturbed (p99 up to 203 ms). Only the mount table's fix applies to the first row.
+
+| Trees | 0.5.0 | `b3ee75b0` | `1511253a` |
+|---|---|---|---|
+| `--no-git` | 5.8, 5.1, 5.7 | 11.2, 9.5, 8.5 | 7.0, 15.6, 7.9 |
+| With a `.git` in which git has never run | 6.5, 5.1, 6.2 | 26, 29, 27 | 22, 26, 25 |
+| With one in which `git status` has run, so that both releases update it | 19, 19, 20 | 29, 30, 28 | 23, 26, 23 |
+
+So the fix gains 0.6 and 4.2 ms in two runs, and loses in the disturbed one. The last row compares equal work, and is still 3 to 7 ms slower than 0.5.0. On the busy disk five of nine runs of that row timed out, so they show nothing.
+The stage `git` of a one-file commit still takes 5 to 13 ms on tmpfs, where an fsync is free. The update waits for the file system's coarse clock to advance, and the command makes about 220 `openat` and 320 `statx` calls. Their shares were not measured.
 
 **3. Smaller ones, which remain.** None was profiled.
 
@@ -160,5 +172,5 @@ A promotion of 100,000 manifests took 0.7 to 0.9 s, and now takes 2. The log of 
 
 ## Not run
 
-Every default size that the pages' commands reduce; the soak; `landing-loop`; the count of serial fsyncs; a leader's failover; `feed-replay`; the protocol in virtual time; merge storms; 600,000 files and the 4.4 GB file;
+Large checkouts on this release, which timed out behind the slower benchmarks before them; 0.4.0 at a load that it sustains; every default size that the pages' commands reduce; the soak; `landing-loop`; the count of serial fsyncs; a leader's failover; `feed-replay`; the protocol in virtual time; merge storms; 600,000 files and the 4.4 GB file;
 following against fetching on demand; review commands on Django; importing one commit; and restarts of hubs on an aged store, of which only the store's opening was timed.
