@@ -318,9 +318,16 @@ impl SandboxedTrees {
             else {
                 continue;
             };
-            let record: SandboxRecord = fs::read(&path)
-                .and_then(|content| Ok(serde_json::from_slice(&content)?))
-                .with_path(&path)?;
+            let content = fs::read(&path).with_path(&path)?;
+            // Skipping the tree would delete its token, and let a `reclone` drop the files that it uses.
+            let record: SandboxRecord = serde_json::from_slice(&content).map_err(|error| {
+                let message = format!("{} is damaged: {error}", path.display());
+                ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
+                    "restore that file, or move it out of the leaf to give up only that tree: its commits \
+                     are still pushed, and its edits and `.git` stay in {}",
+                    directory.join(name).display()
+                ))
+            })?;
             let Some(node) = nodes.remove(&record.identity) else {
                 let message = format!("{} names a token that the leaf lacks", path.display());
                 return Err(ApiError::new(ErrorCode::InvalidState, message)

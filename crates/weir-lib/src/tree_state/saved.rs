@@ -1,6 +1,7 @@
 //! What a working tree remembers beside its files and their journal. One write replaces all of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use super::migration::{delete_separate_files, read_separate_files};
 pub(crate) use super::slots::Durability;
 use super::slots::Slots;
 use super::unlanded::{CommitStatus, UnlandedCommit};
-use crate::{ApiResult, PathContext, Session};
+use crate::{ApiError, ApiResult, ErrorCode, PathContext, Session};
 
 /// The directory of the [`SavedTreeState`], in a tree's `.weir`.
 pub(crate) const STATE_DIRECTORY: &str = "state";
@@ -85,7 +86,8 @@ impl SavedTreeState {
     pub(crate) fn load(directory: &Path) -> ApiResult<Self> {
         let path = directory.join(STATE_DIRECTORY);
         loop {
-            let slots = Slots::<Self>::open_for_reading(&path).with_path(&path)?;
+            let slots = Slots::<Self>::open_for_reading(&path)
+                .map_err(|error| make_open_error(error, &path))?;
             if let Some((state, _)) = slots.as_ref().and_then(Slots::get_value) {
                 return Ok(state.clone());
             }
@@ -104,7 +106,8 @@ impl SavedTreeState {
         change: impl FnOnce(&mut Self) -> ApiResult<T>,
     ) -> ApiResult<T> {
         let path = directory.join(STATE_DIRECTORY);
-        let slots = Slots::<Self>::open_for_writing(&path).with_path(&path)?;
+        let slots = Slots::<Self>::open_for_writing(&path)
+            .map_err(|error| make_open_error(error, &path))?;
         let mut state = match slots.get_value() {
             Some((state, _)) => state.clone(),
             None => read_separate_files(directory)?,
@@ -127,6 +130,19 @@ impl SavedTreeState {
         }
         Ok(output)
     }
+}
+
+/// Converts the `error` of opening the state's directory, `path`.
+fn make_open_error(error: io::Error, path: &Path) -> ApiError {
+    let error = match error.kind() {
+        io::ErrorKind::InvalidData => ApiError::new(ErrorCode::InvalidState, error.to_string())
+            .with_hint(
+                "delete that directory. The commits stay stored, but `weir push` no longer lands them: \
+                 check out each unlanded one of `weir heads`, and run `weir land`",
+            ),
+        _ => ApiError::from(error),
+    };
+    error.with_context(path.display())
 }
 
 impl PickDescription {

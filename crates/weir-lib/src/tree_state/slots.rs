@@ -1,6 +1,7 @@
 //! A value in two files, so that one write in place replaces it, with or without an fsync.
 //!
 //! A write never goes to the file with the newest durable version. So a torn write loses only versions that were not synced.
+//! A synced version is then copied to the other file, so that damage to one file does not bring back an older version.
 
 use std::fs::{self, File};
 use std::io;
@@ -54,18 +55,25 @@ impl<T: Serialize + DeserializeOwned> Slots<T> {
     }
 
     fn read_slots(path: &Path, directory: File) -> io::Result<Self> {
-        let [first, second] = SLOT_NAMES.map(|name| read_slot(&path.join(name)));
-        Ok(Self {
+        let [first, second] = SLOT_NAMES.map(|name| allow_absence(fs::read(path.join(name))));
+        let (first, second) = (first?.unwrap_or_default(), second?.unwrap_or_default());
+        let slots = Self {
             path: path.to_owned(),
             directory,
-            slots: [first?, second?],
-        })
+            slots: [parse_slot(&first)?, parse_slot(&second)?],
+        };
+        // The second file is empty until the first has had a synced version.
+        if slots.find_newest().is_none() && !second.is_empty() {
+            let message = "both copies of the tree's state are damaged";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(slots)
     }
 
     fn find_newest(&self) -> Option<(usize, &Slot<T>)> {
         let slots = self.slots.iter().enumerate();
         let slots = slots.filter_map(|(index, slot)| Some((index, slot.as_ref()?)));
-        slots.max_by_key(|(_, slot)| slot.version)
+        slots.max_by_key(|(_, slot)| (slot.version, slot.durability == Durability::Synced))
     }
 
     /// Returns the newest value that was written whole, and how.
@@ -79,12 +87,16 @@ impl<T: Serialize + DeserializeOwned> Slots<T> {
         let (index, version) = self.find_newest().map_or((0, 0), |(index, slot)| {
             (index ^ usize::from(is_synced(slot)), slot.version + 1)
         });
-        let text = serde_json::to_string(&Slot {
-            version,
-            durability,
-            value,
-        })?;
-        let content = format!("{}\n{text}\n", Id::compute(Kind::Blob, text.as_bytes()));
+        let write_slot = |file: &File, durability| {
+            let text = serde_json::to_string(&Slot {
+                version,
+                durability,
+                value,
+            })?;
+            let content = format!("{}\n{text}\n", Id::compute(Kind::Blob, text.as_bytes()));
+            file.write_all_at(content.as_bytes(), 0)?;
+            file.set_len(content.len() as u64)
+        };
         let open_slot = |index: usize| {
             let mut options = File::options();
             options.write(true).create(true).truncate(false).mode(0o600);
@@ -95,12 +107,13 @@ impl<T: Serialize + DeserializeOwned> Slots<T> {
             open_slot(index ^ 1)?;
             self.directory.sync_all()?;
         }
-        file.write_all_at(content.as_bytes(), 0)?;
-        file.set_len(content.len() as u64)?;
-        match durability {
-            Durability::Synced => file.sync_data(),
-            Durability::Unsynced => Ok(()),
+        write_slot(&file, durability)?;
+        if durability == Durability::Synced {
+            file.sync_data()?;
+            // The value is durable, so a failure costs only the copy.
+            drop(open_slot(index ^ 1).and_then(|file| write_slot(&file, Durability::Unsynced)));
         }
+        Ok(())
     }
 }
 
@@ -111,9 +124,8 @@ impl<T> Drop for Slots<T> {
     }
 }
 
-/// Returns `None` if the file is absent or torn.
-fn read_slot<T: DeserializeOwned>(path: &Path) -> io::Result<Option<Slot<T>>> {
-    let content = allow_absence(fs::read(path))?.unwrap_or_default();
+/// Returns `None` if a file's `content` is empty or torn.
+fn parse_slot<T: DeserializeOwned>(content: &[u8]) -> io::Result<Option<Slot<T>>> {
     let mut lines = content.split(|&byte| byte == b'\n');
     match (lines.next(), lines.next()) {
         (Some(hash), Some(text))
@@ -151,7 +163,16 @@ mod tests {
                 let slots = Slots::open_for_writing(path).unwrap();
                 slots.write_value(&value, durability).unwrap();
                 allowed_values.push(Some(value.clone()));
-                for ((name, old), new) in SLOT_NAMES.iter().zip(old_files).zip(read_files()) {
+                // The writes are repeated in their order: the copy follows the synced file.
+                let mut writes = Vec::from_iter(SLOT_NAMES.iter().zip(old_files).zip(read_files()));
+                writes.sort_by_key(|(_, new)| {
+                    let slot = parse_slot::<String>(new).unwrap();
+                    slot.is_none_or(|slot| slot.durability != Durability::Synced)
+                });
+                for ((name, old), _) in &writes {
+                    fs::write(path.join(name), old).unwrap();
+                }
+                for ((name, old), new) in writes {
                     for length in (0..new.len()).step_by(7).filter(|_| old != new) {
                         let torn = [&new[..length], old.get(length..).unwrap_or_default()].concat();
                         fs::write(path.join(name), torn).unwrap();

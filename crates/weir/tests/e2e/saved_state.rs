@@ -77,3 +77,33 @@ fn commit_on_a_branch_that_turns_out_to_be_protected_lands_after_many_other_task
     assert_eq!(result["landings"][0]["source"], id, "{result}");
     assert_eq!(result["landed"], true);
 }
+
+#[test]
+fn damage_to_one_copy_loses_no_unlanded_commit_and_damage_to_both_is_reported() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    let paths = ["0", "1"].map(|name| bob.directory.join(".weir/state").join(name));
+    for index in 0..2 {
+        bob.write_file("work", index.to_string());
+        let id = get_string(&bob.run_json(&["commit", "-m", "Work"]), "id");
+        for path in &paths {
+            let content = fs::read(path).unwrap();
+            fs::write(path, "damaged").unwrap();
+            let unlanded_ids = collect_field(&bob.run_json(&["status"])["unlanded"], "id");
+            assert_eq!(unlanded_ids, [&*id], "{path:?}");
+            fs::write(path, content).unwrap();
+        }
+    }
+
+    for path in &paths {
+        fs::write(path, "damaged").unwrap();
+    }
+    for command in ["status", "push"] {
+        let outcome = bob.try_json(&[command]);
+        outcome.expect_error(1, "invalid_state");
+        assert!(outcome.get_text().contains(".weir/state"), "{command}");
+    }
+    fs::remove_dir_all(bob.directory.join(".weir/state")).unwrap();
+    bob.run_json(&["land"]);
+    assert_eq!(cluster.clone_agent("carol", &[]).read_file("work"), "1");
+}
