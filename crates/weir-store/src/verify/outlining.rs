@@ -13,8 +13,8 @@ use crate::gate::{Lookup, find_open, remove_collapsed};
 use crate::{Presence, Store, StoreError, try_without_waiting};
 
 impl Store {
-    /// Returns the file contents of the manifests among `records` that are not closed. Returns `None` unless this is a
-    /// finalized hub, and if the lookups would delay the batches that follow `records` on their connection.
+    /// Returns the file contents of the manifests among `records` that may not be closed. Returns `None` unless this is
+    /// a finalized hub, and if the lookups would delay the batches that follow `records` on their connection.
     pub(super) fn find_unresolved_contents(
         &self,
         records: &VerifiedRecords,
@@ -24,12 +24,17 @@ impl Store {
         }
         try_without_waiting(|| {
             let mut lookup_budget = self.shared.options.promotion_step_size;
-            let mut unresolved = Vec::new();
+            let (mut unresolved, blobs) = (Vec::new(), collect_blobs(records));
             for manifest in records.list_manifests() {
                 let files = manifest.entries().filter_map(|entry| entry.file);
                 let mut contents = Vec::from_iter(files.map(|file| file.content));
                 remove_collapsed(self, manifest.header(), &mut contents);
                 lookup_budget = lookup_budget.checked_sub(contents.len())?;
+                // The writer accepts the batch's own blobs, which are most of a push's files, without a lookup.
+                unresolved.extend(contents.extract_if(.., |content| blobs.contains(content)));
+                if contents.is_empty() {
+                    continue;
+                }
                 let open = find_open(self, &contents, &manifest.header().parents);
                 unresolved.extend(
                     contents
@@ -59,8 +64,7 @@ impl Store {
                     return Ok(false);
                 }
             }
-            let blobs = (records.records.iter()).filter(|record| record.kind == Kind::Blob);
-            let blobs: HashSet<Reference> = blobs.map(Record::reference).collect();
+            let blobs = collect_blobs(records);
             for content in unresolved_contents {
                 if !blobs.contains(content) && !self.has_content(*content)? {
                     return Ok(false);
@@ -83,4 +87,9 @@ impl Store {
         );
         Ok(is_stored && (content.kind == Kind::Blob || self.is_complete(content)))
     }
+}
+
+fn collect_blobs(records: &VerifiedRecords) -> HashSet<Reference> {
+    let blobs = (records.records.iter()).filter(|record| record.kind == Kind::Blob);
+    blobs.map(Record::reference).collect()
 }
