@@ -120,6 +120,15 @@ impl<'a> TreeRegistry<'a> {
         Ok(roots)
     }
 
+    /// Returns whether the removal of `root`, which [`Self::list_roots`] has listed, has begun or ended since.
+    pub fn has_removal_begun(&self, root: &Path) -> Result<bool> {
+        // A running removal can fail the first check, by deleting a directory that it lists.
+        Ok(
+            matches!(crate::is_partly_removed(root), Ok(true))
+                || !self.list_roots()?.contains(root),
+        )
+    }
+
     fn get_entry_path(&self, root: &Path) -> PathBuf {
         let name = format!(
             "{:.32}",

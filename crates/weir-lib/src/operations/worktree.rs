@@ -298,11 +298,14 @@ fn populate_worktree(
 fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<WorktreeList> {
     let clone_root = leaf.directory.parent().map(Path::to_owned);
     let mut worktrees = Vec::new();
-    for root in clone_root
-        .into_iter()
-        .chain(TreeRegistry::new(&leaf.directory).list_roots()?)
-    {
+    let registry = TreeRegistry::new(&leaf.directory);
+    for root in clone_root.into_iter().chain(registry.list_roots()?) {
         let state = match Session::new(leaf, &root).get_tree_state(context) {
+            Err(_)
+                if !leaf.directory.starts_with(&root) && registry.has_removal_begun(&root)? =>
+            {
+                continue;
+            }
             // A tree that only a sandbox has mounted cannot be opened.
             Err(error) if error.code == ErrorCode::Forbidden => {
                 WorkingTree::read_stored_state(&root)?

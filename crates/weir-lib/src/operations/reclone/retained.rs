@@ -43,15 +43,14 @@ impl RetainedSet {
         let unresolvable_ids = list_unresolvable_commits(leaf.node.store());
         let mut ids = list_unpushed_manifests(leaf)?;
         ids.retain(|id| !unresolvable_ids.contains(id));
-        let list_roots = || -> ApiResult<_> {
-            let mut roots = TreeRegistry::new(&leaf.directory).list_roots()?;
-            roots.extend(leaf.directory.parent().map(Path::to_owned));
-            Ok(roots)
-        };
-        // A command may remove a tree meanwhile.
-        for root in &list_roots()? {
+        let registry = TreeRegistry::new(&leaf.directory);
+        let mut roots = registry.list_roots()?;
+        roots.extend(leaf.directory.parent().map(Path::to_owned));
+        // A command may remove a tree meanwhile, but not the one that holds the store.
+        for root in &roots {
             match retained.add_tree(leaf, root, context) {
-                Err(_) if !list_roots()?.contains(root) => {}
+                Err(_)
+                    if !leaf.directory.starts_with(root) && registry.has_removal_begun(root)? => {}
                 result => ids.extend(result?),
             }
         }

@@ -173,3 +173,22 @@ fn the_removal_of_trees_fails_no_reclone() {
             .for_each(|outcome| drop(outcome.expect_json()));
     });
 }
+
+#[test]
+fn a_tree_whose_state_is_partly_deleted_by_its_removal_fails_no_reclone_or_list() {
+    let cluster = Cluster::start(2);
+    let agent = clone_growing_agent(&cluster);
+    let tree = Agent::new(cluster.get_root().join("tree"), "tree");
+    let directory = tree.directory.to_str().unwrap();
+    agent.run_json(&["worktree", "add", directory]);
+    agent.run_json(&["daemon", "stop"]);
+    tree.write_file(".weir/removing", "");
+    for entry in std::fs::read_dir(tree.directory.join(".weir/worktree")).unwrap() {
+        // Directories remain.
+        drop(std::fs::remove_file(entry.unwrap().path()));
+    }
+    agent.run_json(&["reclone"]);
+    let trees = agent.run_json(&["worktree", "list"]);
+    assert_eq!(collect_field(&trees["worktrees"], "directory").len(), 1);
+    agent.run_json(&["worktree", "remove", directory]);
+}
