@@ -52,6 +52,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [fleet-on-machines](design/fleet-on-machines.md) | The fleet workload on real machines |
 | [where-the-time-goes](design/where-the-time-goes.md) | A handoff at full size: its limit, its phases, and why the slowest are slow |
 | [release-comparison](design/release-comparison.md) | 0.6.0 beside 0.5.0 on the performance pages' benchmarks, and each regression |
+| [fleet-under-faults](design/fleet-under-faults.md) | The fleet under faults, and at ten times its size |
 | [fleet-workload](design/fleet-workload.md) | The fleet workload |
 | [following](design/following.md) | How 250 leaves follow one hub |
 | [full-replica-handoff](design/full-replica-handoff.md) | The handoff between 3,000 full replicas |
@@ -77,6 +78,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [imports-see-the-whole-repository](design/imports-see-the-whole-repository.md) | An import decides from the whole repository |
 | [land-option](design/land-option.md) | `--land` is a separate option, and `--push` stays a push |
 | [landing-boundaries](design/landing-boundaries.md) | One push is one landing, a failed landing changes nothing, and a landed stack is closed |
+| [landing-index](design/landing-index.md) | A hub's merge bases with a landing, without a walk |
 | [landing-numbers](design/landing-numbers.md) | The leader numbers landings and deletions, and a closed branch's name means the highest number |
 | [landing-queue](design/landing-queue.md) | The landing queue |
 | [large-pushes](design/large-pushes.md) | A 1 GB push on real links |

@@ -3,7 +3,10 @@
 mod queries;
 mod waiting;
 
+use std::sync::Arc;
+
 use weir_format::VersionVector;
+use weir_history::LandingIndex;
 use weir_store::StoreError;
 
 use self::queries::run_query;
@@ -19,6 +22,7 @@ pub(super) struct Listings {
     held: Vec<HeldReply>,
     /// The ordinal up to which the timeline is known to be durable on two hubs.
     stable_ordinal: u64,
+    landing_index: Arc<LandingIndex>,
 }
 
 /// The recipient of a reply.
@@ -36,10 +40,15 @@ struct HeldReply {
     message: Message,
 }
 
-fn spawn_query(replica: &mut Replica, query: ListingQuery, requesters: Vec<Requester>) {
+fn spawn_query(
+    replica: &mut Replica,
+    landing_index: Arc<LandingIndex>,
+    query: ListingQuery,
+    requesters: Vec<Requester>,
+) {
     let only_requester = (requesters.len() == 1).then(|| requesters[0].connection);
     replica.spawn_requested_job(only_requester, move |store| {
-        let result = run_query(store, query);
+        let result = run_query(store, &landing_index, query);
         HubOutput::Listed { requesters, result }.into()
     });
 }
@@ -79,7 +88,7 @@ impl Listings {
                     connection: id,
                     request_id,
                 };
-                spawn_query(replica, query, vec![requester]);
+                spawn_query(replica, self.landing_index.clone(), query, vec![requester]);
                 is_timeline && self.waiting.remove(id)
             }
         };
@@ -95,7 +104,7 @@ impl Listings {
 
     pub(super) fn poll(&mut self, replica: &mut Replica) {
         for (query, requesters) in self.waiting.take_due(replica) {
-            spawn_query(replica, query, requesters);
+            spawn_query(replica, self.landing_index.clone(), query, requesters);
         }
         self.send_stable_replies(replica);
     }
