@@ -98,6 +98,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [merge-bases](design/merge-bases.md) | Virtual merge bases by replay |
 | [merge-storms](design/merge-storms.md) | Making a merge storm end |
 | [merges](design/merges.md) | The merge algorithm |
+| [mounted-handoff](design/mounted-handoff.md) | What a mounted tree adds to a handoff, a search and a new sandbox |
 | [mounted-trees](design/mounted-trees.md) | A working tree that FUSE serves |
 | [new-branch-names](design/new-branch-names.md) | A new branch never joins a protected one |
 | [node-runtime](design/node-runtime.md) | The runtime around the state machines |

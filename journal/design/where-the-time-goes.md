@@ -120,7 +120,7 @@ So the untracked cache is nearly all of the gain. The searches, and the p99 to t
 | The receiver's `.git` | 57 | 12 | Each tree hashes and writes the same tree objects of `main`, and each changed file's stat data reads its length from the store ([profile](git-index.md)). A leaf could do both once for all trees. A profile showed [other costs first](git-index.md#the-fleets-updates) |
 | The sender's `.git` | 32 | 0 | It writes the 7 MB index for three files before the commit's answer, although the receiver needs only the push. An earlier answer would let the sender's next git command see an old index. It has [become cheaper](git-index.md#the-fleets-updates) |
 | `git status` | 52 | 31 | Only a smaller index, which git's format does not allow without a split or sparse one |
-| The checkout's other stages, and the reads | 41 | 10 | Not profiled at this size |
-| The sender's scan | 16 | 2 | Not profiled at this size |
+| The checkout's other stages, and the reads | 41 | 10 | Expiring the kernel's entries, and a round trip for each request of a read ([profile](mounted-handoff.md)) |
+| The sender's scan | 16 | 2 | Three fsyncs and 1,200 system calls, none of which grows with the tree ([profile](mounted-handoff.md#the-senders-scan)) |
 
 Even without any of the four causes above, the p99 is 469 ms, so these costs come first. The p99 of 250 ms also needs a conflicting merge ten times as fast, and a search whose CPU time fits a machine with half of its cores.
