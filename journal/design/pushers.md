@@ -42,7 +42,10 @@ claim nothing that it could not have pushed. The batch has the form of 0.5.0, so
 A leaf must know its own manifests after their acknowledgement too. A first guess was to compare the manifest's location with its outbox's batches, but the index keeps the latest copy, which
 the feed brings back. So the index has one more entry for each manifest that the leaf writes. Its cost was not measured.
 
-**What stays.** If a leaf supplies a commit that it did not write, as after a restore from a backup, the commit has no pusher. A full leaf knows the name, but a hub that believed it would let any token
+A hub must record a confined token that supplies a commit, or the leader would ignore its limits. A tester (a model) rolled back all hubs, and found that `pushed_by` then named that supplier for another token's commit.
+So a supplier is recorded with the greatest time. Queries hide it, any real pusher replaces it, and the text keeps the form that 0.5.0 parses.
+
+**What stays.** If a leaf supplies a commit that it did not write, or under another of its tokens, as after a restore from a backup, the commit has no pusher. A full leaf knows the name, but a hub that believed it would let any token
 blame another. The same holds for a leaf's own acknowledged commits from before a `reclone`.
 
 ## The busiest tokens

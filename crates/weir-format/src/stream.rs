@@ -125,6 +125,14 @@ pub struct Pusher<'a> {
 impl<'a> Pusher<'a> {
     /// The greatest length of the text.
     pub const MAX_BYTES: usize = crate::limits::MAX_NAME_BYTES + 2 * "/18446744073709551615".len();
+    /// The time of a confined token that has only supplied a fetched manifest. Its limits apply to that manifest, and
+    /// every token that has pushed it comes first.
+    pub const SUPPLIER_TIME: u64 = u64::MAX;
+
+    /// Whether the token has only supplied the manifest, which another may have made.
+    pub fn is_supplier(&self) -> bool {
+        self.unix_time == Self::SUPPLIER_TIME
+    }
 
     /// Returns `token_name` as it stands before a slash in a pusher's or a sender's text. A space, which no name has,
     /// replaces the slash of an issued token, so that every release finds the end of the name.

@@ -137,7 +137,7 @@ impl LocalQueries {
 
     fn create_record(&self, manifest: &Manifest) -> ApiResult<ManifestRecord> {
         Ok(ManifestRecord {
-            pushed_by: self.store.find_pusher(manifest.id())?,
+            pushed_by: self.store.find_reported_pusher(manifest.id())?,
             ..ManifestRecord::new(manifest.id(), manifest.header().clone())
         })
     }

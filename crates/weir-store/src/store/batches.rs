@@ -84,6 +84,13 @@ impl Store {
         Ok(text.map(|text| Pusher::parse(&text).token_name.into_owned()))
     }
 
+    /// As [`Self::find_pusher`], without a token that [has only supplied](Pusher::is_supplier) the manifest.
+    pub fn find_reported_pusher(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
+        let text = self.find_pusher_text(id)?;
+        let pusher = (text.as_deref().map(Pusher::parse)).filter(|pusher| !pusher.is_supplier());
+        Ok(pusher.map(|pusher| pusher.token_name.into_owned()))
+    }
+
     /// Returns the text of the least [`Pusher`] of the manifest `id`.
     pub fn find_pusher_text(&self, id: weir_format::Id) -> Result<Option<String>, StoreError> {
         let decode = |value: &[u8]| String::from_utf8_lossy(value).into_owned();

@@ -93,11 +93,15 @@ pub(super) fn authenticate_pushers(
         revocation_count: revoked_names.count_revocations(replica, Some(&token.name)),
     };
     let text: Arc<str> = pusher.to_string().into();
+    let supplier = Pusher {
+        unix_time: Pusher::SUPPLIER_TIME,
+        ..pusher
+    };
     let may_push = token.authorize(Action::Write).is_ok();
     let pushers = pushers.filter(|_| may_push);
     FetchedPushers {
         by_manifest: pushers.map(|(id, _)| (id, text.clone())).collect(),
-        confined_supplier: (!token.limits.is_empty()).then_some(text),
+        confined_supplier: (!token.limits.is_empty()).then(|| supplier.to_string().into()),
     }
 }
 
@@ -128,7 +132,12 @@ fn classify_record(store: &Store, record: &Record, pushers: &FetchedPushers) -> 
         )),
         // Several nodes are asked at once, and one that knows no pusher may have answered first.
         _ => pusher
-            .filter(|_| store.find_pusher_text(record.id) == Ok(None))
+            .filter(|text| match store.find_pusher_text(record.id) {
+                Ok(Some(known)) => {
+                    Pusher::parse(&known).is_supplier() && !Pusher::parse(text).is_supplier()
+                }
+                result => result.is_ok(),
+            })
             .map(|text| Addition::New(Some(text.clone()))),
     }
 }

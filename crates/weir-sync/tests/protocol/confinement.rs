@@ -66,6 +66,46 @@ fn a_foreign_manifest_is_acknowledged_if_it_was_in_transit_and_refused_otherwise
 }
 
 #[test]
+fn a_confined_supplier_limits_a_fetched_commit_but_is_not_reported_as_its_pusher() {
+    let (mut cluster, _) = start_with_client(2, "hub-a");
+    let parent = make_manifest("agents/8/task", &[], None, &[]);
+    let child = make_manifest("agents/7/task", &[parent.id], None, &[]);
+    cluster.push_from_client("client", &[child], false).unwrap();
+    cluster.connect_client("owner", "hub-a", WRITE_TOKEN);
+    let [supplier_request_id, owner_request_id] = ["client", "owner"].map(|client| {
+        cluster.receive(client, |message| match message {
+            Message::Fetch { request_id, .. } => Some(request_id),
+            _ => None,
+        })
+    });
+    let supplier_reply = Message::Artifacts {
+        request_id: supplier_request_id,
+        searched_count: 1,
+        records: encode_records([&parent]),
+    };
+    let owner_reply = Message::AttributedArtifacts {
+        request_id: owner_request_id,
+        searched_count: 1,
+        pushers: vec![(parent.id, String::new())],
+        records: encode_records([&parent]),
+    };
+    for (client, reply, limiting_name, reported_name) in [
+        ("client", supplier_reply, "platform/7", None),
+        ("owner", owner_reply, "writer", Some("writer")),
+    ] {
+        cluster.send(client, &reply);
+        cluster.run_for(seconds(0.1));
+        for hub in ["hub-a", "hub-b"] {
+            let store = cluster.get_store(hub);
+            let name = store.find_pusher(parent.id).unwrap();
+            assert_eq!(name.as_deref(), Some(limiting_name), "{hub}");
+            let name = store.find_reported_pusher(parent.id).unwrap();
+            assert_eq!(name.as_deref(), reported_name, "{hub}");
+        }
+    }
+}
+
+#[test]
 fn the_leader_lands_nothing_for_an_issued_token_that_was_revoked_during_the_request() {
     for revokes_issuer in [false, true] {
         let (mut cluster, issuer) = start_with_client(3, "hub-c");
