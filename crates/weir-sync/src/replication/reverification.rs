@@ -12,9 +12,7 @@ use weir_store::{Store, StoreError, UnverifiedRecords, VerifiedRecords};
 use super::has_base;
 
 /// No batch joins a job whose records decode to this much, which bounds how long the first waits for the others.
-/// The limit grows with the backlog, since the threads are idle between jobs (journal/design/two-terabytes.md).
-const DECODED_BYTES_LIMITS: (usize, usize) = (16 << 20, 128 << 20);
-const DECODED_BYTES_PER_QUEUED_BYTE: usize = 32;
+const MAX_DECODED_BYTES: usize = 16 << 20;
 
 /// A copy of a batch that is in a receiver's queue.
 #[derive(Debug)]
@@ -40,18 +38,11 @@ pub(super) fn verify_candidates(
 ) -> Reverification {
     let (mut selected, mut bodies) = (Vec::new(), Vec::new());
     let mut blob_ids = HashSet::new();
-    let queued_bytes: usize = streams
-        .iter()
-        .flatten()
-        .map(|candidate| candidate.body.len())
-        .sum();
-    let max_decoded_bytes = (queued_bytes * DECODED_BYTES_PER_QUEUED_BYTE)
-        .clamp(DECODED_BYTES_LIMITS.0, DECODED_BYTES_LIMITS.1);
     let mut decoded_bytes = 0;
     let mut has_progress = true;
     while std::mem::take(&mut has_progress) {
         for stream in &mut streams {
-            while decoded_bytes < max_decoded_bytes
+            while decoded_bytes < MAX_DECODED_BYTES
                 && let Some(candidate) = stream.front()
             {
                 let body = UnverifiedRecords::parse(candidate.body.clone());
