@@ -76,6 +76,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [http-cursors](design/http-cursors.md) | Cursors that cannot skip a manifest |
 | [http-writes](design/http-writes.md) | What an HTTP write promises, and how it streams |
 | [imports-see-the-whole-repository](design/imports-see-the-whole-repository.md) | An import decides from the whole repository |
+| [index-memory](design/index-memory.md) | Bounding the index's memory |
 | [land-option](design/land-option.md) | `--land` is a separate option, and `--push` stays a push |
 | [landing-boundaries](design/landing-boundaries.md) | One push is one landing, a failed landing changes nothing, and a landed stack is closed |
 | [landing-index](design/landing-index.md) | A hub's merge bases with a landing, without a walk |
@@ -116,6 +117,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [sandbox-boundary](design/sandbox-boundary.md) | Two views of a sandbox's tree, threads that the kernel confines, and a budget for reading its `.git` |
 | [confined-tokens](design/confined-tokens.md) | Limits to branches and paths, and tokens that an issuer signs offline |
 | [tree-identities](design/tree-identities.md) | An outbox and connections for each tree's token |
+| [two-terabytes](design/two-terabytes.md) | What 2 TB of files showed: local copies, verification and the rebuild |
 | [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
 | [renames](design/renames.md) | Choosing among renames |
 | [repairing-main](design/repairing-main.md) | Finding and reverting the landings that break `main` |

@@ -42,7 +42,7 @@ A delta at the chain's limit was stored, and beside it the whole chain composed 
 | Chains of 16 | Each link costs every checkout an index lookup and a read ([leaf-feed-cost.md](leaf-feed-cost.md)). Not built |
 | **Replace the delta, and compose only the newest links, as in a binomial counter** | Chains stay at 4, though they are longer on average. An edit is rewritten about three times in 34 edits |
 
-Hubs keep the old rule: a copy there hides the delta that followers need.
+Hubs kept the old rule at first, since a copy there hides the delta that followers need. They [now use this one](two-terabytes.md).
 
 ## What is left
 
