@@ -38,6 +38,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [listing-tasks](design/listing-tasks.md) | The open tasks that change a path |
 | [partitioned-site](design/partitioned-site.md) | How long a read waits for hubs that its own does not reach |
 | [overload](design/overload.md) | A shortage of CPU costs throughput in proportion |
+| [idle-connections](design/idle-connections.md) | The packets that 30,000 identities cost a hub |
 | [leader-placement](design/leader-placement.md) | The leadership moves to a voter with better links |
 | [concurrent-position](design/concurrent-position.md) | The position file is synced while the log is |
 | [landing-admission](design/landing-admission.md) | A task is admitted before its push |

@@ -28,6 +28,9 @@ impl Capabilities {
     pub const BRANCHES: Self = Self(1);
     /// Everything that 0.6.0 added.
     pub const RELEASE_0_6: Self = Self(2);
+    /// In a [`Message::Hello`]: the client watches the hub on another connection, so this one needs few heartbeats, no
+    /// digests and no updates of branch records. A hub with [`Self::RELEASE_0_6`] honours it.
+    pub const QUIET: Self = Self(4);
     /// Everything that [`Release::PREVIOUS`] understands.
     pub const PREVIOUS: Self = Self::BRANCHES;
     /// Everything that this release understands.

@@ -257,10 +257,14 @@ impl Identities {
             }
             // The leaf's own connection brings these too, and `advance_identity` copies the result.
             Message::HubChanges(_) => return None,
-            message => match entry.outbox.handle_message(replica, hubs, id, message) {
-                None | Some(Message::Listing { .. }) => {}
-                message => return message,
-            },
+            message => {
+                // An answer restarts the backoff of the pings.
+                set_awaited(replica, id, false);
+                match entry.outbox.handle_message(replica, hubs, id, message) {
+                    None | Some(Message::Listing { .. }) => {}
+                    message => return message,
+                }
+            }
         }
         entry.publish_status(replica, identity);
         self.active.insert(identity);
@@ -381,6 +385,9 @@ impl Identities {
             || entry.outbox.has_work()
             || branches.has_hub_requests(identity);
         if !has_work {
+            if let Some(hubs) = &mut entry.hubs {
+                hubs.cancel_delayed_search();
+            }
             match entry.hubs.as_ref().map(HubLinks::get_connections) {
                 Some([Some(id), _]) => set_awaited(replica, id, false),
                 _ => self.disconnect(replica, identity),
@@ -420,6 +427,10 @@ impl Identities {
             entry.outbox.epoch.set_current(replica, epoch);
         }
         entry.outbox.is_audit_due |= branches.has_commit_request(identity);
+        // Most identities never push in the bulk lane.
+        if entry.outbox.has_unsent_bulk_writes() {
+            hubs.open_bulk_connection(replica);
+        }
         entry.outbox.send_to_hub(replica, hubs);
         if let Some(connection) = hubs.get_readable_connection(replica) {
             branches.send_requests(replica, connection, identity);

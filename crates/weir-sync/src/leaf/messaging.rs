@@ -148,6 +148,7 @@ impl Leaf {
                 .is_hub_suspect(self.replica.now, Identity::LEAF),
         };
         if self.hubs.update(&mut self.replica, &usage) {
+            self.hubs.open_bulk_connection(&mut self.replica);
             if let [Some(id), _] = self.hubs.get_connections() {
                 self.replication
                     .restart_missing_fetches(&mut self.replica, id);

@@ -8,12 +8,16 @@ use weir_format::{Lane, VersionVector};
 use weir_protocol::BranchMessage;
 
 use super::{FetchRequest, TICK_INTERVAL};
-use crate::{Access, Capabilities, Identity, ListingQuery, Message, Release, Time, Token, Tuning};
+use crate::{
+    Access, Capabilities, Identity, ListingQuery, Message, NodeState, Release, Time, Token, Tuning,
+};
 
 /// The heartbeat interval of a hub or relay on a connection that carries no feed.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The heartbeat interval of a leaf.
 const LEAF_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// How long an identity waits for an answer before the interval between its pings starts to grow.
+const PING_BACKOFF_DELAY: Duration = Duration::from_millis(200);
 /// The consumed bytes at which credit is returned. It is below the smallest window that a sender uses.
 pub(super) const MAX_UNREPORTED_BYTES: u64 = 128 << 10;
 /// The smallest size to which a window is reduced. Its receiver still returns credit before it is empty.
@@ -53,9 +57,10 @@ impl Role {
 enum Liveness {
     /// All of it counts.
     Heartbeats,
-    /// This is a scoped leaf that waits for nothing. Its hub sends a heartbeat only every [`IDLE_HEARTBEAT_INTERVAL`].
+    /// This is a scoped leaf or an identity that waits for nothing. Its hub sends a heartbeat only every
+    /// [`IDLE_HEARTBEAT_INTERVAL`], or less often if the connection is quiet.
     IdleHeartbeats,
-    /// This is a scoped leaf that has been waiting for its hub since `start_time`, and pings it meanwhile.
+    /// This is a scoped leaf or an identity that has been waiting for its hub since `start_time`, and pings it meanwhile.
     Pings { start_time: Time },
 }
 
@@ -81,6 +86,9 @@ pub(crate) struct Connection {
     pub announced: VersionVector,
     pub(super) last_send_time: Time,
     last_progress_time: Time,
+    pub(super) last_ping_time: Time,
+    /// The state and the lagging flag that the other side was last told.
+    pub(super) reported_state: (NodeState, bool),
     /// The bytes of received batches that are durable or were discarded.
     consumed_bytes: u64,
     reported_consumed_bytes: u64,
@@ -114,6 +122,8 @@ impl Connection {
             announced: VersionVector::default(),
             last_send_time: now,
             last_progress_time: now,
+            last_ping_time: Time::ZERO,
+            reported_state: (NodeState::Serving, false),
             consumed_bytes: 0,
             reported_consumed_bytes: 0,
             sent_bytes: 0,
@@ -205,15 +215,41 @@ impl Connection {
         self.consumed_bytes
     }
 
-    /// Returns the silence after which the connection is closed.
-    pub(super) fn get_timeout(&self, tuning: &Tuning) -> Duration {
+    /// Whether both sides follow [`Capabilities::QUIET`] (journal/design/idle-connections.md).
+    pub(crate) fn is_quiet(&self) -> bool {
         match self.role {
-            Role::Client { .. } => tuning.client_timeout,
-            _ => tuning.connection_timeout,
+            Role::Client { .. } => self.capabilities.contains(Capabilities::QUIET),
+            Role::Upstream => {
+                self.identity != Identity::LEAF
+                    && self.capabilities.contains(Capabilities::RELEASE_0_6)
+            }
+            _ => false,
         }
     }
 
-    /// Records whether a scoped leaf is waiting for the hub on this connection.
+    /// Whether a quiet client must be told `state` and its lagging flag: it may be waiting for this hub, or it was told
+    /// of a fault and would leave at its next use.
+    pub(super) fn is_state_report_due(&self, now: Time, state: (NodeState, bool)) -> bool {
+        matches!(self.role, Role::Client { .. })
+            && self.lane == Lane::Small
+            && self.reported_state != state
+            && (self.reported_state != (NodeState::Serving, false)
+                || now < self.last_receive_time + 2 * IDLE_HEARTBEAT_INTERVAL)
+    }
+
+    /// Returns the timeout that the other side's silence has exceeded, if any.
+    pub(super) fn find_expired_timeout(&self, now: Time, tuning: &Tuning) -> Option<Duration> {
+        let age = now.saturating_sub(self.last_receive_time);
+        let (silence, timeout) = match (&self.role, self.liveness) {
+            (Role::Client { .. }, _) => (age, tuning.client_timeout),
+            _ if !self.is_quiet() => (age, tuning.connection_timeout),
+            (_, Liveness::Pings { .. }) => (self.get_silence(now), tuning.connection_timeout),
+            _ => (age, tuning.client_timeout),
+        };
+        (silence >= timeout).then_some(timeout)
+    }
+
+    /// Records whether a scoped leaf or an identity is waiting for the hub on this connection.
     pub(crate) fn set_awaited(&mut self, now: Time, is_awaited: bool) {
         self.liveness = match self.liveness {
             _ if !is_awaited => Liveness::IdleHeartbeats,
@@ -224,19 +260,40 @@ impl Connection {
 
     /// Returns how long the other side has been silent while a message was expected.
     pub(crate) fn get_silence(&self, now: Time) -> Duration {
-        let heartbeat_time = self.last_receive_time + IDLE_HEARTBEAT_INTERVAL;
+        let heartbeat_time = if self.is_quiet() {
+            now.max(self.last_receive_time)
+        } else {
+            self.last_receive_time + IDLE_HEARTBEAT_INTERVAL
+        };
         now.saturating_sub(match self.liveness {
             Liveness::Heartbeats => self.last_receive_time,
             Liveness::IdleHeartbeats => heartbeat_time,
             Liveness::Pings { start_time } => {
-                start_time.clamp(self.last_receive_time, heartbeat_time)
+                let ping_time = self.last_receive_time + self.get_ping_backoff(start_time);
+                start_time.max(ping_time).min(heartbeat_time)
             }
         })
     }
 
+    /// Returns the pause after a pong, for a wait since `start_time`. An identity's grows with the wait, because a hub that
+    /// answers only pings is slow. The leaf's own connection watches the hub at the full rate.
+    fn get_ping_backoff(&self, start_time: Time) -> Duration {
+        if self.identity == Identity::LEAF {
+            return Duration::ZERO;
+        }
+        (self.last_receive_time)
+            .saturating_sub(start_time + PING_BACKOFF_DELAY)
+            .min(IDLE_HEARTBEAT_INTERVAL)
+    }
+
+    /// An unanswered ping is repeated each time that the silence has tripled. Until the failover timeout, the leaf's own
+    /// connection repeats it in every tick, so that a lost one is retransmitted early.
     pub(super) fn is_ping_due(&self, now: Time, tuning: &Tuning) -> bool {
+        let silence = self.get_silence(now);
+        let is_urgent = self.identity == Identity::LEAF && silence <= tuning.failover_timeout;
         matches!(self.liveness, Liveness::Pings { .. })
-            && self.get_silence(now) >= tuning.heartbeat_interval / 2
+            && silence >= tuning.heartbeat_interval / 2
+            && (is_urgent || now >= self.last_ping_time + silence * 2 / 3)
     }
 
     pub(super) fn is_heartbeat_due(&self, now: Time, tuning: &Tuning) -> bool {
@@ -245,6 +302,7 @@ impl Connection {
         let is_small = self.lane == Lane::Small;
         let due_time = match self.role {
             Role::Accepted { .. } | Role::Dialing | Role::UnknownHub => return false,
+            _ if self.is_quiet() => self.last_send_time + tuning.client_timeout / 2,
             Role::Peer if is_small => self.last_progress_time + short_interval,
             Role::Client { .. } if is_small && self.is_following && !self.is_scoped => {
                 self.last_send_time + short_interval

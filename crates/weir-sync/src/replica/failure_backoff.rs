@@ -11,6 +11,8 @@ use crate::Time;
 
 /// The delays of the second search and of the last.
 const SEARCH_DELAYS: (Duration, Duration) = (Duration::from_millis(125), Duration::from_secs(8));
+/// The most searches that the failure of one hub explains. More mean that every hub is overloaded.
+const MAX_SINGLE_FAILURE_SEARCH_COUNT: u32 = 2;
 /// The time without a suspicion after which the next search is immediate again.
 const RESET_INTERVAL: Duration = Duration::from_secs(10);
 /// For how long all identities avoid a hub that one has left. A lossy hub seems healthy between its losses.
@@ -40,6 +42,14 @@ impl FailureBackoff {
         })
     }
 
+    /// Returns how long an identity waits for an avoided hub that it still hears, before it follows the others.
+    pub(crate) fn get_following_delay(&self) -> Duration {
+        if self.search_count <= MAX_SINGLE_FAILURE_SEARCH_COUNT {
+            return Duration::ZERO;
+        }
+        self.get_delay()
+    }
+
     pub(crate) fn record_search(&mut self) {
         self.search_count = self.search_count.saturating_add(1);
     }
@@ -52,5 +62,20 @@ impl FailureBackoff {
     pub(crate) fn get_departure_time(&self, now: Time, hub: &str) -> Option<Time> {
         let time = self.departure_times.get(hub).copied();
         time.filter(|&time| now < time + AVOIDANCE_DURATION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn identities_follow_at_once_only_until_searches_repeat() {
+        let mut backoff = FailureBackoff::default();
+        let delays = [(); 4].map(|()| {
+            backoff.record_search();
+            backoff.get_following_delay().as_millis()
+        });
+        assert_eq!(delays, [0, 0, 500, 1000]);
     }
 }

@@ -15,8 +15,8 @@ use super::publisher::{FEED_INTERVAL_PER_SUBSCRIPTION, Publisher};
 use super::{Connection, Event, FetchPurpose, FetchRequest, Lag, Replica, Role};
 use crate::job::Output;
 use crate::{
-    Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Message, Progress, Release,
-    SyncError, Welcome,
+    Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Identity, Message, NodeState,
+    Progress, Release, SyncError, Welcome,
 };
 
 impl Replica {
@@ -38,13 +38,14 @@ impl Replica {
     }
 
     pub(crate) fn send_hello(&mut self, id: ConnectionId, token: Option<String>) {
-        let Some(lane) = self.connections.get(&id).map(|connection| connection.lane) else {
+        let Some(&Connection { lane, identity, .. }) = self.connections.get(&id) else {
             return;
         };
-        let hello = Hello {
-            is_scoped: self.is_scoped(),
-            ..Hello::new(&self.repository, &self.name, lane, token.as_deref())
-        };
+        let mut hello = Hello::new(&self.repository, &self.name, lane, token.as_deref());
+        hello.is_scoped = self.is_scoped();
+        if identity != Identity::LEAF {
+            hello.capabilities = hello.capabilities | Capabilities::QUIET;
+        }
         self.send(id, &Message::Hello(hello));
     }
 
@@ -80,6 +81,7 @@ impl Replica {
         name: Arc<str>,
         hello: &Hello,
     ) {
+        let (state, is_lagging) = self.get_client_state();
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
@@ -89,13 +91,14 @@ impl Replica {
         connection.is_scoped = hello.is_scoped;
         connection.capabilities = hello.capabilities;
         connection.release = hello.release;
+        connection.reported_state = (state, is_lagging);
         self.send(
             id,
             &Message::Welcome(Welcome {
                 capabilities: Capabilities::SUPPORTED,
                 name: self.name.to_string(),
-                state: self.state,
-                is_lagging: self.lag == Lag::BehindPeers,
+                state,
+                is_lagging,
                 release: Release::CURRENT,
             }),
         );
@@ -180,6 +183,24 @@ impl Replica {
         });
     }
 
+    /// Returns the state and the lagging flag that a client is told.
+    fn get_client_state(&self) -> (NodeState, bool) {
+        (self.state, self.lag == Lag::BehindPeers)
+    }
+
+    /// Reports a change of the state or the lag on the connections whose role satisfies `predicate`. An idle quiet
+    /// client is told in the first tick after its next message.
+    pub(super) fn report_state(&mut self, predicate: impl Fn(&Role) -> bool) {
+        for id in self.list_connections(predicate) {
+            let connection = &self.connections[&id];
+            if !connection.is_quiet()
+                || connection.is_state_report_due(self.now, self.get_client_state())
+            {
+                self.send_progress(id);
+            }
+        }
+    }
+
     pub(crate) fn send_progress(&mut self, id: ConnectionId) {
         let is_stalled = self.is_flush_stalled();
         let Some(connection) = self.connections.get_mut(&id) else {
@@ -190,6 +211,7 @@ impl Replica {
             Lag::ClusterWide => connection.role == Role::Peer,
             Lag::BehindPeers => true,
         };
+        connection.reported_state = (self.state, is_lagging);
         let mut progress = Progress {
             state: self.state,
             is_lagging,
@@ -535,14 +557,17 @@ impl Replica {
     /// Sends the heartbeats that are due, closes the connections that timed out, and chooses the peers to probe.
     pub(super) fn tick_connections(&mut self) {
         let (mut idle_ids, mut silent_ids, mut expired) = (Vec::new(), Vec::new(), Vec::new());
-        for (&id, connection) in &self.connections {
-            let timeout = connection.get_timeout(&self.tuning);
-            if self.get_age(connection.last_receive_time) >= timeout {
+        let state = self.get_client_state();
+        for (&id, connection) in &mut self.connections {
+            if let Some(timeout) = connection.find_expired_timeout(self.now, &self.tuning) {
                 expired.push((id, timeout));
-            } else if connection.is_heartbeat_due(self.now, &self.tuning) {
+            } else if connection.is_heartbeat_due(self.now, &self.tuning)
+                || (connection.is_quiet() && connection.is_state_report_due(self.now, state))
+            {
                 idle_ids.push(id);
             }
             if connection.is_ping_due(self.now, &self.tuning) {
+                connection.last_ping_time = self.now;
                 silent_ids.push(id);
             }
         }

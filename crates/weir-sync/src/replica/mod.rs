@@ -271,10 +271,7 @@ impl Replica {
         if state != self.state {
             (self.state, self.state_time) = (state, self.now);
             self.shared.set_state(state);
-            for id in self.list_connections(|role| matches!(role, Role::Peer | Role::Client { .. }))
-            {
-                self.send_progress(id);
-            }
+            self.report_state(|role| matches!(role, Role::Peer | Role::Client { .. }));
         }
     }
 
@@ -310,9 +307,7 @@ impl Replica {
         let previous = std::mem::replace(&mut self.lag, lag);
         if (previous == Lag::BehindPeers) != (lag == Lag::BehindPeers) {
             tracing::debug!(?lag, "telling the clients whether the hub is lagging");
-            for id in self.list_connections(|role| matches!(role, Role::Client { .. })) {
-                self.send_progress(id);
-            }
+            self.report_state(|role| matches!(role, Role::Client { .. }));
         }
     }
 

@@ -123,7 +123,8 @@ impl DigestChecker {
         {
             let frame = EncodedMessage::from(&Message::Digest(digest));
             for id in replica.list_connections(Role::is_established) {
-                if replica.connections[&id].lane == Lane::Small {
+                let connection = &replica.connections[&id];
+                if connection.lane == Lane::Small && !connection.is_quiet() {
                     replica.send_encoded(id, &frame);
                 }
             }

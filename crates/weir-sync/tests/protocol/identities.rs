@@ -367,3 +367,130 @@ fn a_connected_identity_fails_over_to_hubs_that_were_added_later() {
     assert!(leaf.cluster.has_reply(LEAF, request_id));
     assert!(leaf.cluster.is_visible("hub-d", second));
 }
+
+/// Returns a leaf with 30 identities, each of which has pushed a commit to hub-a.
+fn start_connected_identities() -> (SharedLeaf, Vec<Identity>) {
+    let mut leaf = SharedLeaf::start(Tuning::default());
+    let identities =
+        Vec::from_iter((0..30).map(|index| leaf.add_identity(&format!("agent-{index}"))));
+    for &identity in &identities {
+        leaf.commit(identity, "task", &[]);
+        assert_eq!(leaf.push(identity), Ok(()));
+    }
+    leaf.cluster.run_for(seconds(3.0));
+    (leaf, identities)
+}
+
+/// Returns the bytes that hub-a sends to the leaf, and the messages that the leaf sends, while `work` runs.
+fn measure_traffic(leaf: &mut SharedLeaf, work: impl FnOnce(&mut SharedLeaf)) -> (usize, usize) {
+    leaf.cluster.network.traffic.clear();
+    leaf.cluster.network.get_node(LEAF).send_count = 0;
+    work(leaf);
+    let link = ("hub-a".to_owned(), LEAF.to_owned());
+    let byte_count = leaf.cluster.network.traffic[&link];
+    (byte_count, leaf.cluster.network.get_node(LEAF).send_count)
+}
+
+/// Returns the bytes from hub-a during `work`, for a leaf without identities and for one with 30 idle ones.
+fn compare_received_bytes(work: impl Fn(&mut SharedLeaf)) -> [usize; 2] {
+    let (mut leaf, _) = start_connected_identities();
+    let mut single_leaf = SharedLeaf::start(Tuning::default());
+    single_leaf.cluster.run_for(seconds(3.0));
+    let byte_counts = [&mut single_leaf, &mut leaf].map(|leaf| measure_traffic(leaf, &work).0);
+    eprintln!("received bytes without and with identities: {byte_counts:?}");
+    byte_counts
+}
+
+#[test]
+fn an_idle_identity_keeps_one_connection_with_few_heartbeats() {
+    let [single_bytes, shared_bytes] =
+        compare_received_bytes(|leaf| leaf.cluster.run_for(seconds(60.0)));
+    assert!(shared_bytes < single_bytes * 3 / 2);
+
+    let (mut leaf, _) = start_connected_identities();
+    let (_, message_count) = measure_traffic(&mut leaf, |leaf| leaf.cluster.run_for(seconds(60.0)));
+    let dial_count = leaf.cluster.network.get_node(LEAF).dial_count;
+    eprintln!("sent messages: {message_count}, dials: {dial_count}");
+    assert!(message_count < 30 * 6);
+    assert_eq!((dial_count, leaf.count_hub_clients()), (2 + 30, 1 + 30));
+}
+
+#[test]
+fn landings_are_not_announced_to_each_identity() {
+    let [single_bytes, shared_bytes] = compare_received_bytes(|leaf| {
+        let identity = leaf.add_identity("lander");
+        let mut parents = Vec::new();
+        for _ in 0..50 {
+            let source = leaf.commit(identity, "landed-task", &parents);
+            assert_eq!(leaf.push(identity), Ok(()));
+            let request = BranchRequest::Land(LandingRequest {
+                source,
+                branch: "main".to_owned(),
+                message: None,
+                limits: Default::default(),
+                requested_by: None,
+                kind: LandingKind::Explicit,
+            });
+            leaf.request(identity, Request::Branch(request)).unwrap();
+            leaf.cluster.run_for(seconds(0.2));
+            parents = vec![source];
+        }
+    });
+    assert!(shared_bytes < single_bytes * 3 / 2);
+}
+
+#[test]
+fn identities_ping_a_slow_hub_less_often_the_longer_they_wait() {
+    let (mut leaf, identities) = start_connected_identities();
+    for hub in HUBS {
+        leaf.cluster.network.get_node(hub).flush_time = seconds(20.0);
+    }
+    for &identity in &identities {
+        leaf.commit(identity, "slow-task", &[]);
+    }
+    let (_, message_count) = measure_traffic(&mut leaf, |leaf| leaf.cluster.run_for(seconds(5.0)));
+    eprintln!("sent messages: {message_count}");
+    assert!(message_count < 30 * 35);
+}
+
+#[test]
+fn an_unanswered_ping_is_repeated_with_backoff() {
+    let (mut leaf, identities) = start_connected_identities();
+    for hub in HUBS {
+        leaf.cluster.network.get_node(hub).is_paused = true;
+    }
+    for &identity in &identities {
+        leaf.commit(identity, "paused-task", &[]);
+    }
+    leaf.cluster.network.get_node(LEAF).send_count = 0;
+    leaf.cluster.run_for(seconds(2.0));
+    let message_count = leaf.cluster.network.get_node(LEAF).send_count;
+    eprintln!("sent messages: {message_count}");
+    assert!(message_count < 30 * 15);
+}
+
+#[test]
+fn an_idle_identity_leaves_a_hub_that_has_lost_its_peers_at_its_next_push() {
+    let (mut leaf, identities) = start_connected_identities();
+    for peer in ["hub-b", "hub-c"] {
+        for (from, to) in [("hub-a", peer), (peer, "hub-a")] {
+            let link = (from.to_owned(), to.to_owned());
+            leaf.cluster.network.blocked.insert(link);
+        }
+    }
+    // After this time the leaf no longer avoids hub-a, so the identity must notice the fault itself.
+    leaf.cluster.run_for(seconds(40.0));
+    let start_time = leaf.cluster.network.now;
+    leaf.commit(identities[0], "later-task", &[]);
+    assert_eq!(leaf.push(identities[0]), Ok(()));
+    assert!(leaf.cluster.network.now - start_time < seconds(0.2));
+}
+
+#[test]
+fn an_identity_connects_its_bulk_lane_for_a_large_push() {
+    let (mut leaf, identities) = start_connected_identities();
+    let blob = make_blob(1 << 40, 2 << 20);
+    leaf.write(identities[0], std::slice::from_ref(&blob));
+    assert_eq!(leaf.push(identities[0]), Ok(()));
+    assert_eq!(leaf.cluster.network.get_node(LEAF).dial_count, 2 + 30 + 1);
+}

@@ -9,10 +9,16 @@ use crate::replica::Replica;
 use crate::tips::TipTable;
 use crate::{ConnectionId, ListingQuery, Message, NodeState, Time};
 
+/// The group of the quiet connections, which get only the first record of each branch in each epoch. An identity's
+/// audit depends on the epoch of its own hub.
+const QUIET_GROUP_INDEX: usize = SLOT_COUNT + 1;
+
 #[derive(Default)]
 pub(super) struct RecordFeed {
-    /// The scoped leaves of each slot, and then all other clients.
-    groups: [Group; SLOT_COUNT + 1],
+    /// The scoped leaves of each slot, then full leaves and other clients, and then the quiet connections.
+    groups: [Group; SLOT_COUNT + 2],
+    /// The epoch of each branch's last record in this feed.
+    epochs: BTreeMap<String, u64>,
     /// The clients that connected during the recovery, which get no answer until it ends (I9).
     early_clients: Vec<ConnectionId>,
     /// The branches whose last record in this feed was protected.
@@ -72,14 +78,10 @@ impl RecordFeed {
         }
         send_to_clients(replica, [id], BranchMessage::Records(tips.list_durable()));
         send_epoch(replica, tips, [id]);
-        let index = if replica
-            .connections
-            .get(&id)
-            .is_some_and(|client| client.is_scoped)
-        {
-            get_slot_index(id)
-        } else {
-            SLOT_COUNT
+        let index = match replica.connections.get(&id) {
+            Some(client) if client.is_quiet() => QUIET_GROUP_INDEX,
+            Some(client) if client.is_scoped => get_slot_index(id),
+            _ => SLOT_COUNT,
         };
         self.groups[index].subscribers.insert(id);
     }
@@ -143,7 +145,12 @@ impl RecordFeed {
         }
         for (index, group) in self.groups.iter_mut().enumerate() {
             for record in &shown_records {
-                group.changes.insert(record.branch.clone(), record.clone());
+                let epoch = record.position.epoch;
+                if index != QUIET_GROUP_INDEX
+                    || self.epochs.insert(record.branch.clone(), epoch) != Some(epoch)
+                {
+                    group.changes.insert(record.branch.clone(), record.clone());
+                }
             }
             if group.subscribers.is_empty() {
                 group.changes.clear();

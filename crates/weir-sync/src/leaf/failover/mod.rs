@@ -358,7 +358,9 @@ impl HubLinks {
             Search::Delayed(time) => time,
         };
         let duration = replica.get_age(suspicion_time);
-        let has_left = |name| suspicion.is_avoided || replica.dial_budget.has_left(now, name);
+        let should_follow = suspicion.is_avoided
+            && (suspicion.is_silent || duration >= replica.failure_backoff.get_following_delay());
+        let has_left = |name| should_follow || replica.dial_budget.has_left(now, name);
         if self.get_current_name().is_none_or(has_left) {
             // Replacing a closed connection and following another identity are free.
         } else if suspicion.is_failure() && duration >= replica.failure_backoff.get_delay() {
@@ -371,6 +373,22 @@ impl HubLinks {
         }
         self.search = Search::Running;
         true
+    }
+
+    /// Makes the next suspicion wait for its whole delay. Call it when nothing waits for the hub any longer.
+    pub(super) fn cancel_delayed_search(&mut self) {
+        if matches!(self.search, Search::Delayed(_)) {
+            self.search = Search::Inactive;
+        }
+    }
+
+    /// Connects the bulk lane of the current hub, unless it has a connection.
+    pub(super) fn open_bulk_connection(&mut self, replica: &mut Replica) {
+        if let Some(link) = &mut self.current {
+            link.connections[Lane::Bulk as usize].get_or_insert_with(|| {
+                replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk)
+            });
+        }
     }
 
     fn dial_hub(&mut self, replica: &mut Replica, hub: HubAddress) {
@@ -424,8 +442,6 @@ impl HubLinks {
         } else {
             self.record_failure(replica);
         }
-        link.connections[Lane::Bulk as usize] =
-            Some(replica.connect(Endpoint::Hub(link.hub.clone()), Lane::Bulk));
 
         // A hub that took long to connect to is far away, and its answers will take long too.
         link.handshake_duration = replica.get_age(link.start_time);

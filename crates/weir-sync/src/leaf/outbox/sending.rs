@@ -31,6 +31,10 @@ impl Outbox {
         }
     }
 
+    pub(in crate::leaf) fn has_unsent_bulk_writes(&self) -> bool {
+        !self.lanes[Lane::Bulk as usize].unsent.is_empty()
+    }
+
     /// `connections` has one for each lane.
     pub(super) fn send(&mut self, replica: &mut Replica, connections: [Option<ConnectionId>; 2]) {
         if self.audit.is_none()
