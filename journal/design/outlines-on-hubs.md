@@ -53,12 +53,31 @@ Commits 8147d28e and 709ac370 ran in turn, three times each, on a quiet machine 
 | Rebuild of the index, s | 4.2, 4.7, 3.1 | 1.7, 1.3, 3.0 |
 | The same with the store's files evicted, s | 4.1, 4.9, 3.2 | 1.5, 1.6, 2.9 |
 | p99 at 833 pushes a second, ms | 4.3, 3.7 | 4.5, 3.7 |
-| Pushes a second of 20,000 offered, three hubs on 8 cores | 18,679, 18,943 | **14,167, 16,989** |
+| Pushes a second of 20,000 offered, three hubs on 8 cores | 18,679, 18,943 | 14,167, 16,989 |
 
 A restart took under 50 ms, with almost nothing to replay. The runs reached their timeout before two of the push measurements and all those of landings.
 
-**Pushes at saturation were 10 to 24% fewer,** and the cause is not measured. The host took more CPU time from those two runs. By the code, the flush's thread now decompresses each manifest and builds its outline,
-and the state machine decodes that outline. Both are serial, and the verification could do both.
+### The push rate
+
+Those two pairs suggested a cost of 10 to 24%, and we blamed two serial steps. **That guess was wrong: the cost is about 2%.** `perf` took 4,563 samples of the hubs' threads at 4,000 pushes a second:
+
+| Step | Thread | Samples |
+|---|---|---|
+| Decompress the manifest and build its outline | Flush | About 15 |
+| Decode the outline | State machine | 7 |
+| Check the unresolved files | State machine | 11 |
+| Look the files up | Verification | 44 |
+
+The last step searched the index for the batch's own blobs, which the writer accepts without a lookup. It now skips them; by the profile that gains at most 1%, and it was not timed by itself.
+Then one commit ran with and without outlines (`mark_finalized` left them off), in turn, eight times each, on the quiet machine:
+`weir-bench small-push --hub-cores 8 --rates 20000 --duration 5`.
+
+| Median and range | Without outlines | With outlines |
+|---|---|---|
+| Pushes a second | 18,040 (14,648 to 18,692) | 17,630 (17,009 to 18,120) |
+| CPU time of a run, with the driver, s | 52.9 (51.6 to 62.0) | 53.9 (52.9 to 55.5) |
+
+The difference is within the noise. Moving the serial steps to the verification could gain about 0.5%, so we left them.
 
 ## What went wrong
 
@@ -73,3 +92,7 @@ file, and chose the log 30 times as often. 4,500 seeds of `data-loss`, `ledgers`
 
 The store's tests of crashes, flipped bits, lost frames, mutations and interleavings now run with and without outlines. Nine bugs were planted in the new code, one at a time. One survived, a check of the wrong file's
 cache, because its test had cached neither file; it now fails.
+
+A model that had written none of this then tested the real programs: 128 faults on the leader of three hubs, during landings. They damaged its newest 3 or 80 manifests, with both peers, one or none; its summaries; both files of
+a frame; and deleted its index, with SIGKILL during the recovery. Four of the nine runs also went back to 0.5.0 before finalization. Seven ended with a restore from a backup that had been damaged and updated. No acknowledged landing was lost, and
+`weir verify` printed what 0.5.0's did. Neither release's `verify` reports damage to a summary alone, which it derives again from the log.
