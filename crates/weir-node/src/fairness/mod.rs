@@ -5,6 +5,7 @@
 //! for, the threads, the disk and the landing queue stay nearly idle for the others.
 
 mod allowance;
+mod job_threads;
 mod shared_budget;
 
 use std::collections::HashMap;
@@ -18,6 +19,7 @@ use tokio::sync::Notify;
 use weir_sync::{ErrorCode, SyncError};
 
 use self::allowance::Allowance;
+use self::job_threads::JobThreads;
 use self::shared_budget::SharedBudget;
 
 /// What any request counts for, besides the CPU time of its jobs.
@@ -43,6 +45,7 @@ pub(crate) struct FairScheduler {
     /// Has at most one request of each token.
     queue: Queue,
     job_ended: Notify,
+    job_threads: JobThreads,
     counters: Counters,
 }
 
@@ -73,6 +76,7 @@ impl FairScheduler {
             budget: Mutex::new(SharedBudget::new(now, core_count)),
             queue: Queue::default(),
             job_ended: Notify::new(),
+            job_threads: JobThreads::new(core_count),
             counters,
         })
     }
@@ -162,7 +166,14 @@ impl Client {
 
     /// Runs `job` on a blocking thread once it is admitted.
     pub(crate) fn spawn_job(self: Arc<Self>, job: impl FnOnce() + Send + 'static) {
-        let start = |permit: JobPermit| drop(tokio::task::spawn_blocking(|| permit.run_job(job)));
+        let start = |permit: JobPermit| {
+            let scheduler = permit.client.scheduler.upgrade();
+            let run = || permit.run_job(job);
+            match scheduler {
+                Some(scheduler) => scheduler.job_threads.spawn_job(run),
+                None => drop(tokio::task::spawn_blocking(run)),
+            }
+        };
         // A task would add a thread switch to every fetch.
         if let Some(scheduler) = self.scheduler.upgrade()
             && let Ok(slot) = self.try_admit_work(&scheduler, Work::Job, false)

@@ -3,6 +3,7 @@
 mod queries;
 mod waiting;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use weir_format::VersionVector;
@@ -18,8 +19,9 @@ use crate::{ConnectionId, Listing, ListingQuery, Message};
 #[derive(Default)]
 pub(super) struct Listings {
     waiting: WaitingQueries,
-    /// Replies that wait until the vector at which they were read is durable on two hubs, as the feed does.
-    held: Vec<HeldReply>,
+    /// Replies that wait until the vector at which they were read is durable on two hubs, as the feed does. That
+    /// vector only grows, so they become stable in this order.
+    held: VecDeque<HeldReply>,
     /// The ordinal up to which the timeline is known to be durable on two hubs.
     stable_ordinal: u64,
     landing_index: Arc<LandingIndex>,
@@ -160,7 +162,7 @@ impl Listings {
             .durable
             .get_changes_since(replica.feed.limit());
         let last_ordinal = replica.store.get_visible_count();
-        self.held.push(HeldReply {
+        self.held.push_back(HeldReply {
             unstable,
             last_ordinal,
             connection,
@@ -169,12 +171,9 @@ impl Listings {
     }
 
     fn send_stable_replies(&mut self, replica: &mut Replica) {
-        let limit = replica.feed.limit();
-        let stable: Vec<_> = self
-            .held
-            .extract_if(.., |reply| limit.includes(&reply.unstable))
-            .collect();
-        for reply in stable {
+        while let Some(reply) =
+            (self.held).pop_front_if(|reply| replica.feed.limit().includes(&reply.unstable))
+        {
             self.stable_ordinal = self.stable_ordinal.max(reply.last_ordinal);
             replica.finish_reply(reply.connection, &reply.message);
         }
