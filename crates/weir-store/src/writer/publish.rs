@@ -1,7 +1,7 @@
 //! Applies a durable frame to the index and the gate. A flush and a replay run this same code.
 
 use foldhash::HashMap;
-use weir_format::{Artifact, Id, Kind, Manifest, Origin, Pusher, Reference, VersionVector};
+use weir_format::{Artifact, Id, Kind, Manifest, Origin, Pusher, Reference};
 
 use super::visibility;
 use crate::gate::{CLOSURE_WORK, Gate, References};
@@ -43,7 +43,7 @@ pub(super) fn publish_frame(
             .map(|artifact| (artifact.reference(), artifact))
             .collect(),
         manifests: HashMap::default(),
-        streams: VersionVector::default(),
+        batches: Vec::new(),
         reference_count: 0,
         published: Published {
             durable_position: frame.header.get_end().position,
@@ -57,7 +57,7 @@ pub(super) fn publish_frame(
     }
     let Publisher {
         manifests,
-        streams,
+        batches,
         reference_count,
         mut published,
         ..
@@ -67,13 +67,50 @@ pub(super) fn publish_frame(
         .min(MAX_INLINE_STEP_COUNT * step_size);
     published.visible = visibility::promote(store, work_budget, &manifests)?;
     // The vector advances last, so that a reader who sees a batch also sees what it made visible.
-    let checkpoint_state = &mut store.shared.state.write().checkpoint_state;
-    checkpoint_state.streams.merge(&streams);
+    let state = &mut *store.shared.state.write();
+    for batch in batches {
+        let key = (batch.origin, batch.sequence);
+        if extend_stream(store, state, batch) {
+            published.batches.push(key);
+        }
+    }
+    let checkpoint_state = &mut state.checkpoint_state;
     checkpoint_state.cursor = frame.header.get_end();
     checkpoint_state.require_extent(frame.header.get_extent(Part::Log));
     checkpoint_state.log_bytes += u64::from(frame.header.get_extent(Part::Log).length);
     checkpoint_state.summary_bytes += frame.summary.len() as u64;
     Ok(published)
+}
+
+/// A batch of the frame, with its value in [`Table::Batches`].
+struct IndexedBatch {
+    origin: Origin,
+    sequence: u64,
+    value: Value,
+}
+
+/// Returns whether `batch` is the next of its stream.
+///
+/// After a lost frame, a replicated stream stops at the gap until a peer sends the rest again. No one can fill
+/// a gap in the outbox, so it continues after one. The index lists the latest copy of each batch, even past a gap.
+fn extend_stream(store: &Store, state: &mut State, batch: IndexedBatch) -> bool {
+    let IndexedBatch {
+        origin,
+        sequence,
+        value,
+    } = batch;
+    (state.memtable).insert(Table::Batches, make_batch_key(origin, sequence), value);
+    let streams = &mut state.checkpoint_state.streams;
+    let expected = streams.get(origin) + 1;
+    if sequence < expected {
+        store.shared.loss.lock().batches.remove(&(origin, sequence));
+        return false;
+    }
+    let is_next = sequence == expected || !origin.is_replicated();
+    if is_next {
+        streams.advance(origin, sequence);
+    }
+    is_next
 }
 
 struct Publisher<'a> {
@@ -83,8 +120,8 @@ struct Publisher<'a> {
     artifacts: HashMap<Reference, Artifact>,
     /// The manifests that are new in this frame, or their outlines.
     manifests: HashMap<Id, Manifest>,
-    /// The streams that this frame advances.
-    streams: VersionVector,
+    /// They are indexed together, since each release of the write lock wakes every waiting reader.
+    batches: Vec<IndexedBatch>,
     reference_count: usize,
     published: Published,
 }
@@ -122,7 +159,16 @@ impl Publisher<'_> {
                     extent: body.extent,
                     checksum: body.checksum,
                 };
-                self.extend_stream(*origin, *sequence, location, arrival);
+                if *origin != Origin::LOCAL {
+                    let mut value = location.encode();
+                    let pusher = arrival.pushed_by.as_deref().unwrap_or_default();
+                    value.extend_from_slice(pusher.as_bytes());
+                    self.batches.push(IndexedBatch {
+                        origin: *origin,
+                        sequence: *sequence,
+                        value,
+                    });
+                }
             }
             Entry::Metadata { key, value } => {
                 self.store
@@ -146,43 +192,6 @@ impl Publisher<'_> {
                 let mut state = self.store.shared.state.write();
                 (state.memtable).insert(Table::Scope, key, encode_numbers(&[sequence]));
             }
-        }
-    }
-
-    /// After a lost frame, a replicated stream stops at the gap until a peer sends the rest again. No one can fill
-    /// a gap in the outbox, so it continues after one. The index lists the latest copy of each batch, even past a gap.
-    fn extend_stream(
-        &mut self,
-        origin: Origin,
-        sequence: u64,
-        location: BatchLocation,
-        arrival: &Arrival,
-    ) {
-        if origin == Origin::LOCAL {
-            return;
-        }
-        let mut state = self.store.shared.state.write();
-        let expected = state
-            .checkpoint_state
-            .streams
-            .get(origin)
-            .max(self.streams.get(origin))
-            + 1;
-        let mut value = location.encode();
-        value.extend_from_slice(arrival.pushed_by.as_deref().unwrap_or_default().as_bytes());
-        state
-            .memtable
-            .insert(Table::Batches, make_batch_key(origin, sequence), value);
-        if sequence < expected {
-            self.store
-                .shared
-                .loss
-                .lock()
-                .batches
-                .remove(&(origin, sequence));
-        } else if sequence == expected || !origin.is_replicated() {
-            self.streams.advance(origin, sequence);
-            self.published.batches.push((origin, sequence));
         }
     }
 
