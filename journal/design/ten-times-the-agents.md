@@ -60,7 +60,28 @@ These runs cannot show how much of the delay a hub on its own machine would have
 
 A report of 315,000 handoffs, from copies of four records, took 46 s of CPU and 2.4 GB.
 
+## A starved state machine
+
+The first run on the cluster collapsed within 30 s. One hub's state machine had spent 275 of 330 s in its steps, and a frame waited 0.8 s for it on average. But its thread had used only 52 s of CPU.
+Each hub had 26 to 80 runnable threads on eight cores, mostly queries for merge bases. [Fairness](fairness.md) starts each client's jobs at once within 5% of a core, and nothing bounded the sum of those allowances.
+So the thread that replicates got the share of one query, its hub fell behind its peers, and the leaves moved and asked again.
+
+| Of 84 samples of that thread | Change |
+|---|---|
+| It ran 12 to 26% of the time | Jobs beyond half of the cores get a tenth of the weight |
+| 17 released the store's write lock, which wakes every waiting reader | A frame indexes all its batches under one lock. A batch takes one fewer, of at least two |
+| 14 compared held replies with the stable vector, all of them in each poll | They become stable in order, so a poll stops at the first that is not |
+
+| Option for the jobs | Verdict |
+|---|---|
+| A limit on the running ones | With a slow disk, a fetch from the cache would wait behind cold ones |
+| A higher priority for the state machine | It needs privilege, and the threads that it starts inherit it |
+| A lower priority for all jobs | A hub that shares its machine would answer every fetch late |
+| **A lower priority for the excess** | Chosen. No job waits, and a hub with few jobs is unchanged |
+
+These three changes follow from the profile, and none has a measurement of its own.
+
 ## Wrong guesses
 
-- That the hubs' single thread, or their limit of connections, would break first. A leaf's CPU for large checkouts does.
+- That a leaf's CPU for large checkouts would break first. The hubs did: neither `many-leaves` nor the wire clients ask for merge bases, as each tree's `.git` does, and loopback has no limit on packets.
 - That 200 leaves in one process could time a reconnection on the busy machine. They need about seven cores to follow `main`, and their pulls took 30 s while the measured hub was idle.
