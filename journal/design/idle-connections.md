@@ -37,6 +37,11 @@ A hub of 0.5.0 ignores the capability bit. The leaf sees that in the Welcome, an
 
 **The cost.** An idle identity no longer knows that its hub is silent, so its next request waits for up to 200 ms more, unless the leaf has left that hub or the push is hedged. A request that has waited for over 200 ms notices a silent hub up to 1 s later, again unless the leaf's own connection moves first.
 
+## Too many lookups
+
+Leaves also logged "more than 16 fetches are unanswered". A leaf sent each lookup of a branch or of merge bases at once, and a hub closes a connection with 32 unanswered requests. The leaf then sent all of them to the next hub.
+In a protocol test, 100 concurrent lookups did not finish within 60 s. A lookup now waits while its connection has 12 unanswered queries, and all 100 finish on the same connection.
+
 ## What failed
 
 Backoff from the first ping on the leaf's own connection made it leave a lossy hub later: with 5% loss, 7 of 32 runs had a request of over 0.9 s, against 4 of 32 with a ping in every tick.

@@ -357,6 +357,22 @@ fn another_hub_is_asked_for_the_merge_base_of_a_head_that_the_leafs_own_lacks() 
 }
 
 #[test]
+fn a_hundred_concurrent_lookups_stay_within_the_hubs_limit_of_unanswered_requests() {
+    let (mut cluster, tree) = start_with_tree(3, 10);
+    let head = tree.head.unwrap();
+    let dial_count = cluster.network.get_node("scoped").dial_count;
+    let request_ids =
+        Vec::from_iter((0..100).map(|_| {
+            cluster.begin_request("scoped", Request::FindMergeBases { heads: [head; 2] })
+        }));
+    for request_id in request_ids {
+        let result = cluster.wait_for_reply("scoped", request_id);
+        assert_eq!(result, Ok(Response::MergeBases(vec![head])));
+    }
+    assert_eq!(cluster.network.get_node("scoped").dial_count, dial_count);
+}
+
+#[test]
 fn a_fetch_that_overtakes_its_hubs_fsync_is_answered_after_it_or_by_another_hub() {
     for flush_seconds in [0.015, 0.1] {
         let (mut cluster, mut tree) = start_with_tree(3, 10);

@@ -20,6 +20,10 @@ use crate::{
 /// The delay before a hub is asked again about a manifest that it does not show yet.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
+/// The unanswered queries on a connection at which further lookups wait. With the leaf's fetches, they stay below the
+/// 32 unanswered requests at which a hub closes the connection.
+const MAX_PENDING_QUERY_COUNT: usize = 12;
+
 /// A question to a hub.
 pub(in crate::leaf) enum Lookup {
     /// The heads of a branch, which the leaf then fetches.
@@ -287,8 +291,11 @@ fn advance_lookup(
     lookup: &Lookup,
     stage: &mut Stage,
 ) -> Result<bool, SyncError> {
+    let is_at_query_limit = (replica.connections.get(&connection))
+        .is_some_and(|connection| connection.queries.len() >= MAX_PENDING_QUERY_COUNT);
     match stage {
         Stage::Unsent { due_time } if *due_time > replica.now => replica.wake_at(*due_time),
+        Stage::Unsent { .. } if is_at_query_limit => {}
         Stage::Unsent { .. } => {
             let query = lookup.build_query(&replica.store)?;
             let query_id = replica.allocate_number();
