@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
-use weir_worktree::mount::{check_mounting_is_permitted, unmount_deleted_tree};
+use weir_worktree::mount::{check_mounting_is_permitted, find_dead_mount, unmount_deleted_tree};
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed};
 
 pub use self::token_replacement::{SetWorktreeTokenRequest, SetWorktreeTokenResult};
@@ -242,6 +242,7 @@ fn add_worktree(
         }
         None => find_start_revision(DEFAULT_BRANCH, session, context)?,
     };
+    replace_dead_mount(directory, leaf)?;
     context.get_caller().check_new_directory(directory)?;
     if let Some(token) = &token {
         return sandboxed::add_tree((directory, id), (request, token), session, context);
@@ -272,6 +273,17 @@ fn add_worktree(
         id,
         changed_file_count: file_count,
     })
+}
+
+/// Mounts the tree of `leaf` at `directory` again if its server has ended. Until then, `stat` of `directory` fails.
+fn replace_dead_mount(directory: &Path, leaf: &Leaf) -> ApiResult<()> {
+    if let Ok(root) = directory.canonicalize()
+        && find_dead_mount(&root) == Some(&root)
+        && TreeRegistry::new(&leaf.directory).is_registered(&root)?
+    {
+        leaf.trees.open_tree(&root)?;
+    }
+    Ok(())
 }
 
 fn populate_worktree(
@@ -344,6 +356,7 @@ fn remove_worktree(
     if let Some(tree) = sandboxed::find_tree(directory, leaf) {
         return sandboxed::remove_tree(tree, force, leaf, context);
     }
+    replace_dead_mount(directory, leaf)?;
     let root = allow_absence(directory.canonicalize())
         .with_path(directory)?
         .unwrap_or_else(|| directory.to_owned());

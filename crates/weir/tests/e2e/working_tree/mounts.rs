@@ -365,6 +365,35 @@ fn add_mounted_tree(cluster: &Cluster) -> (Agent, Agent) {
     (leaf, Agent::new(cluster.get_root().join("agent"), "agent"))
 }
 
+#[test]
+fn worktree_add_and_remove_replace_a_dead_mount_that_the_daemon_has_not_used() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    let kill_daemon_and_server = || {
+        leaf.kill_daemon();
+        kill_server(&agent);
+        leaf.run_json(&["daemon", "start"]);
+    };
+    // A daemon that is killed during `worktree add` leaves this marker, and its new server may end too.
+    let leaf_directory = leaf.directory.join(".weir").canonicalize().unwrap();
+    agent.write_file(".weir/incomplete", leaf_directory.to_str().unwrap());
+    kill_daemon_and_server();
+    leaf.run_json(&["worktree", "add", "--mount", "../agent"]);
+
+    agent.write_file("file", "edit");
+    kill_daemon_and_server();
+    let outcome = leaf.try_json(&["worktree", "remove", "../agent"]);
+    outcome.expect_error(1, "uncommitted_changes");
+    assert_eq!(agent.read_file("file"), "edit");
+
+    kill_daemon_and_server();
+    leaf.run_json(&["worktree", "remove", "--force", "../agent"]);
+    assert!(!agent.directory.exists());
+}
+
 /// Runs `script` in a new mount namespace, in the cluster's root. Its `$0` is weir.
 fn run_in_sandbox(cluster: &Cluster, script: &str) {
     let mut command = Command::new("unshare");
