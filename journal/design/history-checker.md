@@ -212,3 +212,16 @@ injector waits. The two additional skips were old disks, one of them with its po
 
 A hub can now restart itself when it concludes that its process was rolled back, and a needless restart breaks no promise that the checker tests. So we searched the logs too.
 No hub reported such a rollback, started without a fault, or panicked. The only error was a position file that could not be written while that hub's disk was full.
+
+## Inspections on an overloaded machine
+
+At a load average of 200 to 300 on 32 cores, both runs of CI reported `interface.endless_retries`. We suspected a damaged manifest that no peer had sent, but no
+damage was injected in that period. A killed hub is started only after the checker has read its disk, which took up to 184 s instead of 3 to 8 s. We did not separate
+the shares of the CPU and the disk in that.
+
+| Violations in two runs | Cause | Change |
+|---|---|---|
+| 17, while two of four hubs were stopped | The checker. The second hub's inspection began only after the first one's, and the other nodes had no majority meanwhile | The records of hubs that were stopped together span all reads. They explain other nodes' failures only if no majority was left. A disk is compared with all that was acknowledged before the record's end, not its start |
+| 6, on leaves, while one hub was stopped | The load. Commands have a timeout of 1 s. The median acknowledgement took 0.54 to 0.59 s instead of 0.11 to 0.15 s, and the checker, which runs the hubs' proxies, recorded nothing for 29% of the time (gaps over 0.2 s). Landings continued, with gaps under 6 s | None. Exempting them would hide a leaf that fails to leave a stopped hub |
+
+The two histories, with their inspections merged in this way, keep only those 6 violations.

@@ -233,16 +233,25 @@ pub(crate) fn read_manifests(directory: &Path) -> Result<(Vec<Id>, Vec<Id>)> {
 
 /// Records the manifests in the log files of the stopped hub `node`.
 pub fn record_disk(recorder: &Recorder, node: &str, data_directory: &Path) -> Result<()> {
+    record_disks(recorder, &[(node, data_directory.to_owned())])
+}
+
+/// Like [`record_disk`], for the names and data directories of `hubs` that were stopped together. None is started before
+/// the last is read, so each record spans all reads.
+pub(crate) fn record_disks(recorder: &Recorder, hubs: &[(&str, PathBuf)]) -> Result<()> {
     let start = recorder.get_time();
-    let (whole, incomplete) = read_manifests(data_directory)?;
-    recorder.record_since(
-        start,
-        Event::Disk {
-            node: node.to_owned(),
+    let mut events = Vec::new();
+    for (node, data_directory) in hubs {
+        let (whole, incomplete) = read_manifests(data_directory)?;
+        events.push(Event::Disk {
+            node: (*node).to_owned(),
             whole,
             incomplete,
-        },
-    );
+        });
+    }
+    for event in events {
+        recorder.record_since(start, event);
+    }
     Ok(())
 }
 

@@ -127,7 +127,7 @@ fn collect_disks(history: &History) -> HashMap<&String, Vec<Disk>> {
             let whole = whole.iter().chain(exempt_ids).copied().collect();
             let incomplete = incomplete.iter().copied().collect();
             disks.entry(node).or_default().push(Disk {
-                time: record.start,
+                time: record.end,
                 whole,
                 incomplete,
             });

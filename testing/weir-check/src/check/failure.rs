@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::history::{History, LOSS_SEPARATOR};
 use super::{CONVERGENCE_LIMIT, Report};
-use crate::record::{Event, Fault, Record, Time};
+use crate::record::{Event, Fault, Record, Role, Time};
 
 /// The retryable failures of one node that a busy machine explains, in one period without faults.
 const MAX_UNEXPLAINED_FAILURE_COUNT: usize = 10;
 
 /// Requires that retryable failures stop within P5's limit of the last fault. A fault lasts until the next fault record
-/// if that is a heal or a recovery, and otherwise ends at once. For a stopped hub alone, it lasts until the checker has read
-/// its disk, since the hub is started only then.
+/// if that is a heal or a recovery, and otherwise ends at once. For a stopped hub, it lasts until the checker has read
+/// its disk, since the hub is started only then. That holds for other nodes only if several hubs were stopped together, and
+/// left no majority.
 fn check_failures_end(history: &History, report: &mut Report) {
     let mut last_fault_time = history.records.first().map_or(0, |record| record.end);
     let mut failure_counts: BTreeMap<(Time, &String), usize> = BTreeMap::new();
@@ -21,8 +22,19 @@ fn check_failures_end(history: &History, report: &mut Report) {
         };
         Some((node, record.start..=record.end + CONVERGENCE_LIMIT))
     }));
+    let hub_count = (history.nodes.values())
+        .filter(|node| node.role == Some(Role::Hub) && !node.is_removed)
+        .count();
+    let leaves_no_majority = |start: &Time| {
+        let stopped_count = (inspections.iter())
+            .filter(|(_, period)| period.start() == start)
+            .count();
+        stopped_count > 1 && 2 * stopped_count >= hub_count
+    };
     let follows_inspection = |node: &String, time: Time| {
-        (inspections.iter()).any(|(name, period)| *name == node && period.contains(&time))
+        inspections.iter().any(|(name, period)| {
+            period.contains(&time) && (*name == node || leaves_no_majority(period.start()))
+        })
     };
     for record in &history.records {
         match &record.event {

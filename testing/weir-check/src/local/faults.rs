@@ -19,7 +19,7 @@ use super::outage::{DiskLoss, Outage, PeerReturn};
 use crate::check::CONVERGENCE_LIMIT;
 use crate::client::load_hubs;
 use crate::damage::{Damage, damage_store};
-use crate::disk::{record_disk, verify_disk};
+use crate::disk::{record_disk, record_disks, verify_disk};
 use crate::load::api::Writer;
 use crate::machine::{RELAY_CLIENT_INDEX, Session, join_threads};
 use crate::process::{DetachedProcess, Process};
@@ -167,14 +167,11 @@ impl Injector<'_> {
             self.record_fault(Fault::Kill, &self.cluster.hubs[index].name);
             self.cluster.hubs[index].process = None;
         }
-        indexes.iter().try_for_each(|&index| {
-            let data_directory = self.cluster.get_path(index, "data");
-            record_disk(
-                &self.session.recorder,
-                &self.cluster.hubs[index].name,
-                &data_directory,
-            )
-        })
+        let hubs = Vec::from_iter(indexes.iter().map(|&index| {
+            let name = self.cluster.hubs[index].name.as_str();
+            (name, self.cluster.get_path(index, "data"))
+        }));
+        record_disks(&self.session.recorder, &hubs)
     }
 
     /// Kills a random hub, and returns its index.

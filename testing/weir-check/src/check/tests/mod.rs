@@ -283,38 +283,54 @@ fn retryable_failures_must_end_after_the_last_fault() {
     assert_violations(build_failures(61_000).chain([heal]), &[]);
 }
 
+/// Checks a history of `hub_count` hubs in which `node` fails from `start` on, and the disks of `stopped_hubs` are read
+/// together until 90,000.
+fn has_endless_retries(hub_count: usize, stopped_hubs: &[&str], node: &str, start: Time) -> bool {
+    let failure = Event::Failure {
+        node: node.into(),
+        request: "push".into(),
+        code: "transport".into(),
+        message: String::new(),
+        is_retryable: true,
+    };
+    let failures = (start..start + 11).map(|time| (time, failure.clone()));
+    let observers = (3..=hub_count).map(|number| {
+        let (node, role) = (format!("hub-{number}"), Role::Hub);
+        (0, Event::Observer { node, role })
+    });
+    let inspections = stopped_hubs.iter().map(|&hub| Record {
+        start: 1000,
+        end: 90_000,
+        event: Event::Disk {
+            node: hub.into(),
+            whole: Vec::new(),
+            incomplete: Vec::new(),
+        },
+    });
+    let records = build_history()
+        .into_iter()
+        .chain(observers)
+        .chain(failures)
+        .map(|(time, event)| Record {
+            start: time,
+            end: time,
+            event,
+        });
+    let report = check_records(records.chain(inspections).collect(), 0);
+    report.violations.contains_key("interface.endless_retries")
+}
+
 #[test]
 fn an_inspection_of_a_disk_explains_only_the_failures_of_its_hub() {
-    let has_endless_retries = |node: &str, start: Time| {
-        let failure = Event::Failure {
-            node: node.into(),
-            request: "push".into(),
-            code: "transport".into(),
-            message: String::new(),
-            is_retryable: true,
-        };
-        let failures = (start..start + 11).map(|time| (time, failure.clone()));
-        let inspection = Record {
-            start: 1000,
-            end: 90_000,
-            event: Event::Disk {
-                node: "hub-1".into(),
-                whole: Vec::new(),
-                incomplete: Vec::new(),
-            },
-        };
-        let records = build_history()
-            .into_iter()
-            .chain(failures)
-            .map(|(time, event)| Record {
-                start: time,
-                end: time,
-                event,
-            });
-        let report = check_records(records.chain([inspection]).collect(), 0);
-        report.violations.contains_key("interface.endless_retries")
-    };
-    assert!(!has_endless_retries("hub-1", 70_000));
-    assert!(has_endless_retries("hub-2", 70_000));
-    assert!(has_endless_retries("hub-1", 151_000));
+    assert!(!has_endless_retries(2, &["hub-1"], "hub-1", 70_000));
+    assert!(has_endless_retries(2, &["hub-1"], "hub-2", 70_000));
+    assert!(has_endless_retries(2, &["hub-1"], "hub-1", 151_000));
+}
+
+#[test]
+fn inspections_explain_the_failures_of_other_nodes_only_without_a_majority() {
+    let stopped_hubs = ["hub-1", "hub-2"];
+    assert!(!has_endless_retries(4, &stopped_hubs, "leaf", 70_000));
+    assert!(has_endless_retries(4, &stopped_hubs, "leaf", 151_000));
+    assert!(has_endless_retries(5, &stopped_hubs, "leaf", 70_000));
 }
