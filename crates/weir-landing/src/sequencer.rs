@@ -261,7 +261,8 @@ impl Sequencer {
             }
         }
         let manifest = build_reopening_manifest(&tip).map_err(HistoryError::from)?;
-        let pusher = context.store.find_pusher(id)?.map(Arc::from);
+        // The tip has landed, so the limits of a token that only supplied it no longer apply.
+        let pusher = context.store.find_reported_pusher(id)?.map(Arc::from);
         run.batch.steps.push(Step::AwaitManifest(manifest.id()));
         run.batch.artifacts.manifests.push((manifest, pusher));
         Ok(())

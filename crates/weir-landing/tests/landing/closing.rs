@@ -445,3 +445,26 @@ fn finalized_leader_does_not_close_a_source_with_an_unnumbered_closing_manifest_
     fixture.run_until_idle();
     assert_eq!(fixture.store.get_visible_count(), visible_count);
 }
+
+#[test]
+fn reopening_manifest_has_the_pusher_of_its_tip_but_not_a_supplier() {
+    // The second time is `Pusher::SUPPLIER_TIME`.
+    for (pusher_text, expected_name) in [
+        ("agent/1", Some("agent")),
+        ("agent/18446744073709551615", None),
+    ] {
+        let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+        fixture.token_name = Some(pusher_text);
+        let tip = fixture.commit("main", &[root], &[("task", "task")]);
+        fixture.token_name = None;
+        assert_eq!(fixture.land_cleanly(tip), tip);
+        fixture.close_head(tip);
+        fixture.set_protection("main", false);
+        let [head] = fixture.list_open_heads()[..] else {
+            panic!("main must have one open head");
+        };
+        assert_eq!(fixture.read_header(head).parents, [tip]);
+        let name = fixture.store.find_reported_pusher(head).unwrap();
+        assert_eq!(name.as_deref(), expected_name);
+    }
+}
