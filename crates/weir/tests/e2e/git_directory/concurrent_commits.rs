@@ -93,3 +93,38 @@ fn land_keeps_a_git_commit_that_ends_while_it_waits_for_the_hubs() {
         assert_private_commit_is_checked_out(&bob);
     }
 }
+
+/// git reads the index before it locks it, and runs the fsmonitor hook in between.
+#[test]
+#[should_panic(expected = "git status must show only the edit")]
+fn git_status_is_correct_after_a_git_commit_that_races_a_checkout() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "first", &["other.txt"]);
+    bob.run_json(&["pull"]);
+    bob.write_file("library.txt", "private\n");
+    bob.run_git("add library.txt");
+    // The hook blocks for at most 60 s. Its failure makes git examine every file.
+    let script = "touch .git/paused
+        for _ in $(seq 600); do [ -e .git/resumed ] && break; sleep 0.1; done
+        exit 1";
+    write_hook(&bob, "pause", script);
+    std::thread::scope(|scope| {
+        let command_line = "-c core.fsmonitor=.git/hooks/pause commit --message private";
+        let git = scope.spawn(|| bob.try_git(command_line));
+        wait_until("git has read the index", || {
+            bob.directory.join(".git/paused").exists()
+        });
+        bob.run_json(&["checkout", "main"]);
+        bob.write_file(".git/resumed", "");
+        let stderr = git.join().unwrap().stderr;
+        assert!(stderr.contains("cannot lock ref"), "{stderr}");
+    });
+    let status = bob.run_git("status --short");
+    bob.run_git("reset");
+    assert_eq!(bob.run_git("status --short"), "M library.txt");
+    assert_eq!(
+        status, "M library.txt",
+        "git status must show only the edit"
+    );
+}
