@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::is_media_error;
+use super::{is_absence, read_unless_damaged};
 use crate::disk::{Disk, DiskFile};
 use crate::{LogPosition, StoreError};
 
@@ -14,12 +14,21 @@ use crate::{LogPosition, StoreError};
 pub const END_MARKER_NAME: &str = "log-end";
 const MARKER_BYTES: usize = 12;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum MarkerState {
+    Intact(LogPosition),
+    /// The file is absent or fails its checksum, as after a power loss during the first flush.
+    Invalid,
+    /// Every read fails, so the log may have been durable up to any position.
+    Unreadable,
+}
+
 /// Overwrites the file after each flush.
 #[derive(Debug)]
 pub(crate) struct EndMarker {
     file: Mutex<Option<Arc<dyn DiskFile>>>,
-    /// Whether the file was intact when the store was opened.
-    was_intact: bool,
+    /// The file's state when the store was opened.
+    initial_state: MarkerState,
     is_synced: bool,
 }
 
@@ -29,14 +38,40 @@ impl EndMarker {
         disk: &dyn Disk,
         is_synced: bool,
     ) -> Result<(Arc<Self>, LogPosition), StoreError> {
-        let position = read_marker(disk)
+        let initial_state = read_marker(disk)
             .map_err(|error| StoreError::from_io(format!("read {END_MARKER_NAME}"), &error))?;
         let marker = Self {
             file: Mutex::default(),
-            was_intact: position.is_some(),
+            initial_state,
             is_synced,
         };
-        Ok((Arc::new(marker), position.unwrap_or(0)))
+        let position = marker.get_initial_position().unwrap_or(0);
+        Ok((Arc::new(marker), position))
+    }
+
+    fn get_initial_position(&self) -> Option<LogPosition> {
+        match self.initial_state {
+            MarkerState::Intact(position) => Some(position),
+            MarkerState::Invalid | MarkerState::Unreadable => None,
+        }
+    }
+
+    pub(crate) fn was_unreadable(&self) -> bool {
+        self.initial_state == MarkerState::Unreadable
+    }
+
+    /// Advances the file to `position`, up to which a start takes the log as durable. The last process may have ended
+    /// between a frame's fsync and [`EndMarker::record_position`].
+    pub(crate) fn record_replay(&self, disk: &dyn Disk, position: LogPosition) -> io::Result<()> {
+        if position <= self.get_initial_position().unwrap_or(0) {
+            return Ok(());
+        }
+        let result = self.prepare_file(disk, position);
+        match result.and_then(|()| self.write_position(position)) {
+            // A store on a full disk still serves reads.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            result => result,
+        }
     }
 
     /// Opens the file before a frame is written, so that a full disk fails no flush after its fsync. One that is
@@ -44,7 +79,7 @@ impl EndMarker {
     pub(super) fn prepare_file(&self, disk: &dyn Disk, position: LogPosition) -> io::Result<()> {
         let mut file = self.file.lock();
         if file.is_none() {
-            *file = Some(if self.was_intact {
+            *file = Some(if self.get_initial_position().is_some() {
                 disk.open(END_MARKER_NAME)?
             } else {
                 let file = disk.create(END_MARKER_NAME)?;
@@ -58,14 +93,19 @@ impl EndMarker {
 
     /// Records that the log is durable up to `position`.
     pub(super) fn record_position(&self, position: LogPosition) -> Result<(), StoreError> {
+        self.write_position(position)
+            .map_err(|error| StoreError::Failed {
+                reason: format!("cannot write {END_MARKER_NAME}: {error}"),
+            })
+    }
+
+    fn write_position(&self, position: LogPosition) -> io::Result<()> {
         let file = self.file.lock().clone().expect("the file is prepared");
-        let mut result = file.write_all_at(&encode_marker(position), 0);
+        file.write_all_at(&encode_marker(position), 0)?;
         if self.is_synced {
-            result = result.and_then(|()| file.sync_data());
+            file.sync_data()?;
         }
-        result.map_err(|error| StoreError::Failed {
-            reason: format!("cannot write {END_MARKER_NAME}: {error}"),
-        })
+        Ok(())
     }
 }
 
@@ -74,16 +114,16 @@ fn encode_marker(position: LogPosition) -> Vec<u8> {
     [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()
 }
 
-/// Returns `None` if the file is absent or damaged.
-fn read_marker(disk: &dyn Disk) -> io::Result<Option<LogPosition>> {
+fn read_marker(disk: &dyn Disk) -> io::Result<MarkerState> {
     let mut bytes = [0; MARKER_BYTES];
-    match disk
-        .open(END_MARKER_NAME)
-        .and_then(|file| file.read_exact_at(&mut bytes, 0))
-    {
-        Err(error) if is_media_error(&error) => return Ok(None),
-        result => result?,
+    match read_unless_damaged(|| disk.open(END_MARKER_NAME)?.read_exact_at(&mut bytes, 0)) {
+        Ok(Some(())) => {}
+        Ok(None) => return Ok(MarkerState::Unreadable),
+        Err(error) if is_absence(&error) => return Ok(MarkerState::Invalid),
+        Err(error) => return Err(error),
     }
     let position = bytes.first_chunk().copied().map(LogPosition::from_le_bytes);
-    Ok(position.filter(|&position| encode_marker(position) == bytes))
+    Ok(position
+        .filter(|&position| encode_marker(position) == bytes)
+        .map_or(MarkerState::Invalid, MarkerState::Intact))
 }

@@ -30,6 +30,7 @@ pub(crate) enum TailCondition {
     /// An incomplete write, or a bad page in space that no frame used.
     Torn,
     /// A bad page where the next frame would be. It may have been durable, if a power loss dropped its summary.
+    /// A start treats an incomplete frame the same way if it cannot read the end marker.
     Unreadable,
 }
 

@@ -13,7 +13,9 @@ use crate::disk::{Access, Disk};
 use crate::format_file::{check_format, check_restore_finished, write_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Run};
-use crate::log::{EndMarker, Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail};
+use crate::log::{
+    EndMarker, Entry, Frame, LogCursor, LogScanner, Part, Segments, Tail, TailCondition,
+};
 use crate::store::State;
 use crate::{FlushWitness, FrameCopy, RecoveryReport, Store, StoreError, StoreOptions};
 
@@ -156,10 +158,24 @@ impl StoreWriter {
         let replayed_entry_count =
             scanner.cursor.position - start.position - scanner.lost_entry_count;
         let torn_tail_bytes = scanner.torn_tail_bytes;
+        // Only the marker distinguishes a torn write from the loss of a durable frame.
+        let may_have_lost_tail = torn_tail_bytes > 0 && end_marker.was_unreadable();
+        let tail_condition = if may_have_lost_tail {
+            TailCondition::Unreadable
+        } else {
+            scanner.get_tail_condition()
+        };
+        // The truncation may remove the frame, so the marker reports that loss to the next start.
+        let marked_position = position + u64::from(may_have_lost_tail);
+        if marked_position > start.position {
+            end_marker
+                .record_replay(&*segments.disk, marked_position)
+                .map_err(make_recovery_error)?;
+        }
         let tail = Tail::open(
             segments.clone(),
             scanner.cursor,
-            scanner.get_tail_condition(),
+            tail_condition,
             end_marker,
             &store.shared.options,
         )

@@ -6,6 +6,7 @@ mod crash;
 mod damage;
 mod deltas;
 mod detection;
+mod end_marker;
 mod fetched;
 mod io_errors;
 mod mapped_runs;
