@@ -79,3 +79,20 @@ fn the_loss_of_a_frame_that_only_a_start_has_published_is_reported() {
     destroy_last_frame(&disk);
     assert_eq!(try_open(&disk).unwrap().1.lost_entry_count, 1);
 }
+
+/// The writer stages nothing between the starts, like a leaf whose full disk refuses its record of the loss.
+#[test]
+#[should_panic(expected = "known issue: a damaged log-end hides the loss of the last frame")]
+fn the_loss_of_the_last_frame_is_reported_after_a_bit_flip_in_the_marker() {
+    let disk = MemoryDisk::new(0);
+    commit_blob(&disk, "content");
+    destroy_last_frame(&disk);
+    assert!(open(&disk).has_lost_entries());
+    disk.write_back();
+    disk.flip_bit(END_MARKER_NAME, 1, 0).unwrap();
+    disk.lose_power();
+    assert!(
+        open(&disk).has_lost_entries(),
+        "known issue: a damaged log-end hides the loss of the last frame"
+    );
+}
