@@ -124,3 +124,24 @@ So the untracked cache is nearly all of the gain. The searches, and the p99 to t
 | The sender's scan | 16 | 2 | Three fsyncs and 1,200 system calls, none of which grows with the tree ([profile](mounted-handoff.md#the-senders-scan)) |
 
 Even without any of the four causes above, the p99 is 469 ms, so these costs come first. The p99 of 250 ms also needs a conflicting merge ten times as fast, and a search whose CPU time fits a machine with half of its cores.
+
+## The third table: a cheaper index, on worse hosts
+
+The build had [the index written from ranges](git-index.md), the cheaper conflicting merge and [the mount's changes](mounted-handoff.md). It ran by the same method for 180 s, with 13,001 handoffs, no wrong answer and three failures.
+**The handoff took 223 ms at p50 and 13,621 at p99.** These hosts took 7.6% of the agents' CPU time instead of 3.3%, and 16% of the hubs', so the run shows neither a gain nor a loss of the code.
+
+| Mean of the fastest 90%, ms | Second table | Now | Limit |
+|---|---|---|---|
+| The receiver's `.git` | 57 | 52 | 12 |
+| `git status` | 52 | 54 | 31 |
+| The sender's `.git` | 32 | 25 | 0 |
+| The sender's scan | 16 | 19 | 2 |
+| The handoff | 230 | 232 | 69 |
+
+A conflicting merge took 544 ms at p50, for 33 of them.
+
+**All of the slowest 130 involved one of the 30 machines that lost over 15% of their time,** and they spent 28 of their 29 s waiting for a free agent. An agent takes no work during its search, and a search there took 8.9 s at p50 and 101 s at p99.
+The workload gives a machine 6.5 searches a minute whatever it completes, so below some speed all 13 agents are searching. [Yielding](search-scheduling.md) protects a handoff's CPU time, but not its agent.
+Between the other machines, the handoff took 207 ms at p50 and 798 at p99.
+
+So the bottleneck of the tail is a search's CPU time through FUSE, 48 µs for each file against 15 for plain ones. Until that falls, a machine needs about a core of slack.
