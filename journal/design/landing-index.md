@@ -19,9 +19,15 @@ The runs on one machine missed this, because their followers had no trees.
 
 A manifest is then an ancestor of a landing if its position is not later. A query visits only the commits that the landing lacks. Each manifest is indexed once, when a query first names a landing after it.
 
-The index is in memory, and covers 12,288 to 36,864 generations of each protected branch, so it does not grow with the repository. It is built only when a query's heads are 64 generations apart.
+The index is in memory, and covers 12,288 to 36,864 generations of each protected branch, so it does not grow with the repository. The first query whose heads are 64 generations apart creates it.
 Whenever it is not sure of the walk's answer, it leaves the query to the walk: for older history, several bases, or a commit that may have [a copy](../bugs/git-bridge/one-git-commit-as-two-manifests.md).
 A proposal that never commits can end a chain, which the next landing then replaces.
+
+## A wrong guess
+
+The first version used the index only for heads that were 64 generations apart, since we took near heads for cheap. In the next run, two thirds of a hub's profile were still in walks, now mostly in the second one, for heads that do not contain each other.
+That walk goes back to the fork point of each task that has landed between the heads, however near they are. A test of that shape read 4,006 nodes, and reads under 20 now that an existing index answers every query that it can.
+The run did not record its queries, so that this shape is what filled the profile is an inference. No further run was possible.
 
 ## Gain
 

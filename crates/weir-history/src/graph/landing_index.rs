@@ -8,7 +8,7 @@ use weir_format::Id;
 use super::copies::MICROSECONDS_PER_SECOND;
 use crate::{CopyIndex, GraphNode, History, HistoryError, Result};
 
-/// Heads whose generations differ by less are compared by a walk, so a quiet repository needs no index.
+/// The first heads whose generations differ by this much create the index, so a quiet repository needs none.
 const MIN_GENERATION_DIFFERENCE: u64 = 64;
 /// A new chain covers this many generations. It is replaced when it covers three times as many.
 const CHAIN_GENERATION_COUNT: u64 = 3 * CopyIndex::MAX_GENERATION_OFFSET;
@@ -26,15 +26,17 @@ impl LandingIndex {
     pub fn find_merge_bases(&self, history: &History, left: Id, right: Id) -> Result<Vec<Id>> {
         let nodes = [load_node(history, left)?, load_node(history, right)?];
         if nodes.iter().all(|node| node.has_complete_history)
-            && nodes[0].generation.abs_diff(nodes[1].generation) >= MIN_GENERATION_DIFFERENCE
+            && (nodes[0].generation.abs_diff(nodes[1].generation) >= MIN_GENERATION_DIFFERENCE
+                || !self.chains_by_branch.read().is_empty())
         {
-            let (older_id, newer_id) = match nodes[0].generation < nodes[1].generation {
-                true => (left, right),
-                false => (right, left),
-            };
-            self.add_landing(history, newer_id)?;
+            // The newer head comes first, since a chain that ends at the older one might be replaced at once.
+            let mut heads = [(nodes[0].generation, left), (nodes[1].generation, right)];
+            heads.sort_unstable();
+            for (_, id) in heads.into_iter().rev() {
+                self.add_landing(history, id)?;
+            }
             for chain in self.chains_by_branch.read().values() {
-                for (landing_id, other_id) in [(newer_id, older_id), (older_id, newer_id)] {
+                for (landing_id, other_id) in [(left, right), (right, left)] {
                     if let Some(bases) = chain.find_merge_bases(history, landing_id, other_id)? {
                         return Ok(bases);
                     }

@@ -117,3 +117,26 @@ fn a_landed_copy_of_an_imported_commit_is_a_base() {
     let bases = LandingIndex::default().find_merge_bases(&fixture.history, commit, tips[101]);
     assert!(matches!(bases.unwrap()[..], [base] if base == commit || base == copy));
 }
+
+/// The walk goes back to the fork point of each task that has landed between the heads, however near they are.
+#[test]
+fn near_heads_of_an_indexed_branch_are_compared_without_a_walk() {
+    let (fixture, index) = (Fixture::new(), LandingIndex::default());
+    let (repository, history) = CountingRepository::create_with_history(fixture.repository.clone());
+    let mut tips = vec![commit_task(&fixture, &[])];
+    land_tasks(&fixture, &mut tips, 2_000);
+    let fork_point = tips[2_000];
+    index
+        .find_merge_bases(&history, tips[0], fork_point)
+        .unwrap();
+    let tip = land_source(&fixture, fork_point, commit_task(&fixture, &[tips[1]]));
+    // The task's generation is the higher one.
+    let task = (0..3).fold(fork_point, |parent, _| commit_task(&fixture, &[parent]));
+    repository.take_read_count();
+    assert_eq!(
+        index.find_merge_bases(&history, task, tip).unwrap(),
+        [fork_point]
+    );
+    let read_count = repository.take_read_count();
+    assert!(read_count < 20, "{read_count}");
+}
