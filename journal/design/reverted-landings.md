@@ -26,6 +26,7 @@ that has undone the work too is not refused. We made both changes together. [fix
 
 Seed 70121029 of the `landing` profile looked like another false refusal, but the checker was wrong. The tip had undone every change of the landing, and had also edited other lines of one of its files.
 The checker compared whole files. It now compares the shared text file slot by slot, in the tip and in the source.
+Other text files had [the same gap](../bugs/testing/simulator-misses-reverted-line.md).
 
 ## Every landing of the task
 

@@ -330,7 +330,8 @@ fn check_succession(model: &Model, earlier: &BranchRecord, later: &BranchRecord)
 }
 
 /// Whether a landing brought in an ancestor of `source`, and `tip`, which `source` lacks, has the earlier file at a
-/// path that it changed, while `source` does not. The shared file is compared slot by slot.
+/// path that it changed, while `source` does not. The shared file is compared slot by slot, and other text files
+/// also line by line.
 fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
     let source_ancestors = model.list_ancestors(source);
     !source_ancestors.contains(&tip)
@@ -353,9 +354,9 @@ fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
                     });
                 }
                 // A blob and a chunk list can have the same bytes.
-                let [old, new, ours, theirs] = [parent, Some(landing), Some(tip), Some(source)]
+                let contents = [parent, Some(landing), Some(tip), Some(source)]
                     .map(|id| model.read_file(id?, path));
-                new != old && ours == old && theirs != old
+                has_undone_change(contents.each_ref().map(Option::as_deref))
             });
             let earlier_ids = parent
                 .map(|id| model.list_ancestors(id))
@@ -363,4 +364,48 @@ fn continues_undone_landing(model: &Model, source: Id, tip: Id) -> bool {
             is_undone
                 && !(&model.list_ancestors(landing) - &earlier_ids).is_disjoint(&source_ancestors)
         })
+}
+
+/// Whether `ours`, and not `theirs`, has restored the file `old`, or a text line of it that `new` lacks.
+fn has_undone_change([old, new, ours, theirs]: [Option<&[u8]>; 4]) -> bool {
+    if new != old && ours == old && theirs != old {
+        return true;
+    }
+    let [Some(old), Some(new), Some(ours)] =
+        [old, new, ours].map(|content| content.filter(|bytes| !bytes.contains(&0)))
+    else {
+        return false;
+    };
+    let [old, new, ours, theirs] = [old, new, ours, theirs.unwrap_or_default()]
+        .map(|text| BTreeSet::from_iter(text.split_inclusive(|&byte| byte == b'\n')));
+    old.difference(&new)
+        .any(|line| ours.contains(line) && !theirs.contains(line))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_undone_change;
+
+    #[test]
+    fn revert_refusal_needs_restored_file_or_text_line() {
+        let (old, new) = ("a1\nb\nc", "a\nb\nc1");
+        for (old, new, ours, theirs, expected) in [
+            (old, new, Some(old), Some(new), true),
+            // Only the last line is restored.
+            (old, new, Some("a\nb\nc"), None, true),
+            (old, new, Some("a\nb\nc"), Some(new), true),
+            // The source has restored it too.
+            (old, new, Some("a\nb\nc"), Some("a\nb1\nc"), false),
+            // The tip has kept, edited or deleted the landed lines.
+            (old, new, Some(new), None, false),
+            (old, new, Some("a2\nb\nc2"), None, false),
+            (old, new, None, Some(new), false),
+            // A binary file has no lines.
+            ("a1\n\0\nc", "a\n\0\nc1", Some("a\n\0\nc"), None, false),
+        ] {
+            let texts = [Some(old), Some(new), ours, theirs];
+            let contents = texts.map(|text| text.map(str::as_bytes));
+            assert_eq!(has_undone_change(contents), expected, "{texts:?}");
+        }
+    }
 }
