@@ -126,3 +126,11 @@ fn following_runs_deliver_manifest_patches() {
     let patch_count = statistics.0.get("manifest patches delivered");
     assert!(patch_count >= Some(&10), "{statistics:#?}");
 }
+
+/// The leader proposes a voter's demotion and dies permanently. The entry arrives later, and its successor commits it.
+#[test]
+fn demotion_by_a_dead_leader_exempts_landings_from_liveness() {
+    let scenario = Scenario::from_profile_seed(800_190_110, ScenarioProfile::Rollback);
+    let violation = run_scenario(&scenario, false).violation;
+    assert!(violation.is_none(), "{violation:?}");
+}
