@@ -1,6 +1,6 @@
 //! Drives the production state machines: the simulated counterpart of weir-node's runtime.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_consensus::{ConsensusStatus, MessageKind};
-use weir_format::{Batch, Id, Reference};
+use weir_format::{Batch, Id, Kind, Reference, parse_records};
 use weir_store::disk::DiskOperation;
 use weir_store::{StoreError, StoreWriter};
 use weir_sync::{
@@ -92,6 +92,8 @@ pub(crate) struct Cluster {
     /// The `min_epoch` of each command that has started a group, in order.
     pub min_epochs: Vec<u64>,
     pub rebuild_count: usize,
+    /// The ledger pages of all delivered batches. Leaders make them, so the model lacks them.
+    pub ledger_pages: BTreeSet<Reference>,
     pub consensus_filter: Option<ConsensusFilter>,
     is_tracing: bool,
     observations: VecDeque<(NodeIndex, Observation)>,
@@ -125,6 +127,7 @@ impl Cluster {
             trace_hasher: DefaultHasher::new(),
             min_epochs: Vec::new(),
             rebuild_count: 0,
+            ledger_pages: BTreeSet::new(),
             consensus_filter: None,
             is_tracing,
             observations: VecDeque::new(),
@@ -628,6 +631,14 @@ impl Cluster {
                         )
                     {
                         self.push_observation(sender, Observation::ForeignPush(id));
+                    }
+                    if let Message::Batch(batch) = &message {
+                        let records = parse_records(batch.body.clone()).unwrap_or_default();
+                        let pages = records
+                            .iter()
+                            .filter(|record| record.kind == Kind::LedgerPage);
+                        self.ledger_pages
+                            .extend(pages.map(|record| record.reference()));
                     }
                     if !self.nodes[receiver].is_hub()
                         && let Message::Batch(batch) = message

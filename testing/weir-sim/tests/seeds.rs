@@ -134,3 +134,10 @@ fn demotion_by_a_dead_leader_exempts_landings_from_liveness() {
     let violation = run_scenario(&scenario, false).violation;
     assert!(violation.is_none(), "{violation:?}");
 }
+
+/// In this seed a bit flips in one hub's copy of a ledger page, and the other hub is then chosen for an empty disk.
+#[test]
+fn faults_leave_one_copy_of_each_ledger_page() {
+    let scenario = Scenario::from_profile_seed(800_172_065, ScenarioProfile::DataLoss);
+    assert_eq!(run_scenario(&scenario, false).violation, None);
+}

@@ -72,6 +72,12 @@ fn can_lose_data(cluster: &Cluster, node_index: NodeIndex) -> bool {
         .all(|index| !cluster.nodes[index].is_degraded)
 }
 
+/// Returns the artifacts of which the faults must leave a sound copy.
+fn list_protected_artifacts(cluster: &Cluster) -> Vec<Reference> {
+    let artifacts = cluster.model.list_artifacts().iter();
+    artifacts.chain(&cluster.ledger_pages).copied().collect()
+}
+
 /// Clears `is_degraded` on each serving hub that holds a sound copy of all that any hub has, once the
 /// consensus group has settled: P6 allows no second loss before the first hub has reached its bound (I12).
 pub(crate) fn detect_repairs(cluster: &mut Cluster) {
@@ -84,6 +90,7 @@ pub(crate) fn detect_repairs(cluster: &mut Cluster) {
         .map(|&index| cluster.nodes[index].get_store())
         .collect();
     let Some(stores) = stores else { return };
+    let artifacts = list_protected_artifacts(cluster);
     for (&index, store) in hubs.iter().zip(&stores) {
         let is_repaired = |&reference: &Reference| {
             stores
@@ -94,7 +101,7 @@ pub(crate) fn detect_repairs(cluster: &mut Cluster) {
         let node = &mut cluster.nodes[index];
         if node.is_degraded
             && node.get_state() == Some(NodeState::Serving)
-            && cluster.model.list_artifacts().iter().all(is_repaired)
+            && artifacts.iter().all(is_repaired)
         {
             node.is_degraded = false;
             node.repair_time = Some(cluster.scheduler.now);
@@ -123,7 +130,9 @@ fn can_repair(cluster: &Cluster, node_index: NodeIndex) -> bool {
             || holders.count() >= others.len().min(2)
     };
     can_lose_data(cluster, node_index)
-        && cluster.model.list_artifacts().iter().all(has_other_copies)
+        && list_protected_artifacts(cluster)
+            .iter()
+            .all(has_other_copies)
 }
 
 pub(super) fn destroy_frame(
