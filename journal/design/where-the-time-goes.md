@@ -140,7 +140,18 @@ The build had [the index written from ranges](git-index.md), the cheaper conflic
 
 A conflicting merge took 544 ms at p50, for 33 of them.
 
-**All of the slowest 130 involved one of the 30 machines that lost over 15% of their time,** and they spent 28 of their 29 s waiting for a free agent. An agent takes no work during its search, and a search there took 8.9 s at p50 and 101 s at p99.
+So we also compared the builds on one idle host with six shared machines, in three alternated runs of 70 s with 105 to 137 handoffs each. No answer was wrong. The medians fell a little, and neither the p99 nor the searches changed beyond the runs' spread.
+
+| Measure, ms | b3ee75b0 | 278e9cbd |
+|---|---|---|
+| Handoff, p50 | 164, 136, 130 | 120, 131, 124 |
+| Handoff, p99 | 377, 351, 353 | 279, 445, 316 |
+| The receiver's `.git`, p50 | 41, 30, 28 | 24, 25, 25 |
+| The sender's `.git`, p50 | 21, 17, 18 | 12, 13, 13 |
+| A new sandbox, p50 of 2 to 7 | 409, 342, 342 | 305, 308, 289 |
+| A search, p50 | 3,602, 5,506, 3,567 | 3,349, 3,735, 4,139 |
+
+**On the cluster, all of the slowest 130 involved one of the 30 machines that lost over 15% of their time,** and they spent 28 of their 29 s waiting for a free agent. An agent takes no work during its search, and a search there took 8.9 s at p50 and 101 s at p99.
 The workload gives a machine 6.5 searches a minute whatever it completes, so below some speed all 13 agents are searching. [Yielding](search-scheduling.md) protects a handoff's CPU time, but not its agent.
 Between the other machines, the handoff took 207 ms at p50 and 798 at p99.
 
