@@ -4,12 +4,13 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use fuser::{
     Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
@@ -36,6 +37,9 @@ use super::scheduling::SearchScheduler;
 use super::volume::AttributeChange;
 
 pub(super) const THREAD_COUNT: usize = 4;
+/// How long the writeback of a mapping waits for the daemon to supply the stored file. Only `msync` reports its failure.
+const WRITEBACK_TIMEOUT: Duration = Duration::from_secs(600);
+
 pub(super) struct RequestHandler {
     shared: Arc<Shared>,
     /// How many of the threads that read requests are in [`Self::run_job`].
@@ -492,19 +496,30 @@ impl Filesystem for RequestHandler {
         _: FileHandle,
         offset: u64,
         bytes: &[u8],
-        _: WriteFlags,
+        flags: WriteFlags,
         _: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let bytes = bytes.to_vec();
         self.run_job(request, move |shared, requester| {
-            match shared
-                .volume
-                .edit_file(requester, id.0, |file| file.write_at(&bytes, offset))
-            {
-                Ok(length) => reply.written(length as u32),
-                Err(error) => reply.error(to_errno(error)),
+            let is_writeback = flags.contains(WriteFlags::FUSE_WRITE_CACHE);
+            let deadline = Instant::now() + WRITEBACK_TIMEOUT;
+            loop {
+                let write = |file: &File| file.write_at(&bytes, offset);
+                match shared.volume.edit_file(requester, id.0, write) {
+                    Ok(length) => return reply.written(length as u32),
+                    Err(error)
+                        if is_writeback
+                            && error.kind() == ErrorKind::TimedOut
+                            && Instant::now() < deadline
+                            && !requester.is_being_killed() => {}
+                    Err(error) => break reply.error(to_errno(error)),
+                }
+            }
+            // The kernel keeps the page as clean, so reads would show bytes that no status or commit has.
+            if is_writeback && let Err(error) = shared.notifier.wait().inval_inode(id, 0, 0) {
+                tracing::warn!(%error, "cannot drop the pages of a failed writeback");
             }
         });
     }

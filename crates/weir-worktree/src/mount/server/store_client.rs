@@ -218,7 +218,8 @@ impl StoreClient {
                     if start_time.elapsed() > DAEMON_START_DELAY {
                         self.request_daemon();
                     }
-                    io::Error::other(format!("the leaf's daemon does not answer: {error}"))
+                    let message = format!("the leaf's daemon does not answer: {error}");
+                    io::Error::new(ErrorKind::TimedOut, message)
                 }
             };
             if should_stop() {

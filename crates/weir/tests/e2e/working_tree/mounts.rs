@@ -751,3 +751,38 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
         "the commit's marker must be synced before the tree's journal: {trace}"
     );
 }
+
+#[test]
+fn a_store_through_a_mapping_survives_a_daemon_that_is_paused_beyond_the_read_timeout() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let author = cluster.clone_agent("author", &[]);
+    author.write_file("mapped", "old");
+    author.commit_and_push("Add a file");
+    let agent = cluster.clone_agent("agent", &["--mount"]);
+    // The kernel keeps the page, while the next daemon has no object of it.
+    assert_eq!(agent.read_file("mapped"), "old");
+    agent.run_json(&["daemon", "stop"]);
+    agent.run_json(&["daemon", "start"]);
+    let pid = agent.read_file(".weir/daemon.pid").trim().parse().unwrap();
+    // The server drops the former daemon's objects at its next request for content.
+    author.write_file("other", "other");
+    agent.run_json(&["checkout", &author.commit_and_push("Add another file")]);
+    assert_eq!(agent.read_file("other"), "other");
+
+    let path = agent.directory.join("mapped");
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    // SAFETY: nothing else changes the file.
+    let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+    assert_eq!(&*mapping, b"old");
+    send_signal(pid, Signal::STOP);
+    mapping.copy_from_slice(b"new");
+    std::thread::sleep(std::time::Duration::from_secs(34));
+    send_signal(pid, Signal::CONT);
+    drop((mapping, file));
+
+    assert_eq!(list_changed_paths(&agent), ["mapped"]);
+    assert_eq!(agent.read_file("mapped"), "new");
+}

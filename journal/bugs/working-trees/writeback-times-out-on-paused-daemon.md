@@ -1,0 +1,14 @@
+# A store through a mapping was lost while the daemon was paused
+
+**Found by** the history checker, in one run of the tests. A daemon was paused for 30 s, and an agent stored a byte through a mapping of a stored file that the kernel had cached.
+The file then showed the new byte, also after forced checkouts, while `git status` and `commit` saw no change.
+
+**Cause.** The first write copies the stored file, whose content comes from the daemon. That request timed out after 30 s, so the writeback failed with `EIO`. The kernel reports that only to `msync` and `fsync`, and keeps the page as clean.
+
+| Option | |
+|---|---|
+| Copy at each `open` for reading and writing | The caller would get the error. But such an `open` would copy a file that is never written, and it was too large a change before the release |
+| Wait without a limit | A tree whose daemon never returns could then not be unmounted |
+| **Wait 10 minutes, and drop the file's pages after any failed writeback** | Chosen. A store survives a pause, and the file never shows bytes that a commit lacks |
+
+**What stays.** After those 10 minutes, or on a full disk, a store without `msync` is lost, as it is on a network file system. A test covers the wait; none covers the dropping of the pages.
