@@ -12,3 +12,6 @@ The file then showed the new byte, also after forced checkouts, while `git statu
 | **Wait 10 minutes, and drop the file's pages after any failed writeback** | Chosen. A store survives a pause, and the file never shows bytes that a commit lacks |
 
 **What stays.** After those 10 minutes, or on a full disk, a store without `msync` is lost, as it is on a network file system. A test covers the wait; none covers the dropping of the pages.
+
+**Why the pause was that long.** `munmap` waits for the writeback with the address space locked, which evidently stopped the checker's own thread that resumes the daemon. With the longer wait, one run of the tests stalled for ten minutes.
+The checker now calls `msync` before it unmaps, which waits without that lock. Any process that unmaps a first store still stops as a whole until the daemon answers.
