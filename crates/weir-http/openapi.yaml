@@ -1136,7 +1136,7 @@ components:
       properties:
         name: { type: string }
         state: { $ref: "#/components/schemas/NodeState" }
-        release: { type: string, description: The release that the hub runs., examples: ["0.6.0"] }
+        release: { type: string, description: The release that the hub runs., examples: ["0.7.0"] }
         finalized: { type: boolean, description: Whether the cluster is finalized at that release. }
         state_age_seconds: { type: number }
         detail: { type: [string, "null"], description: Why the hub is not serving. }

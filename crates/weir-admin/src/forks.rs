@@ -12,6 +12,7 @@ use weir_protocol::{
     BranchRecord, BranchRequest, BranchResponse, HubAddress, LandingKind, LandingOutcome,
     LandingRequest,
 };
+use weir_sync::Release;
 
 use super::directory::ClusterDirectory;
 use super::membership::{call_hub_while_reachable, connect_as_admin};
@@ -95,7 +96,7 @@ pub(super) fn list_forks(
     if ids.is_empty() {
         return Ok((tip, Vec::new()));
     }
-    let is_finalized = client.get_membership()?.is_finalized();
+    let is_finalized = client.get_membership()?.is_finalized_at(Release::PREVIOUS);
     let timeout = deadline.saturating_duration_since(Instant::now());
     let forks = call_hub_while_reachable(config, hub, timeout, async |client| {
         let mut forks = Vec::new();

@@ -14,7 +14,7 @@ use weir_lib::{ApiError, ApiResult, ErrorCode, ProtectedBranch};
 use weir_node::NodeError;
 use weir_protocol::{
     BranchRecord, BranchRequest, BranchResponse, Companion, Controls, HubAddress, LandingOutcome,
-    PASSED_SUFFIX, PauseRequest, Policy, Release, SyncError,
+    PASSED_SUFFIX, PauseRequest, Policy, SyncError,
 };
 
 use super::directory::{ClusterDirectory, DirectoryOption};
@@ -145,10 +145,12 @@ fn ask_leader(
 ) -> ApiResult<(BranchResponse, HubAddress, Vec<HubAddress>)> {
     let status = ClusterStatus::collect(cluster)?;
     // A hub of the previous release cannot decode such a request.
-    if request.get_required_capabilities().needs_finalization()
-        && status.finalized == Some(false)
-        && (status.hubs.iter())
-            .any(|hub| hub.release.is_some_and(|release| release < Release::FORMAT))
+    let required_release = request.get_required_capabilities().get_required_release();
+    if status.finalized == Some(false)
+        && (status.hubs.iter()).any(|hub| {
+            hub.release
+                .is_some_and(|release| release < required_release)
+        })
     {
         return Err(SyncError::not_finalized("this request").into());
     }

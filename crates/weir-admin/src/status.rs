@@ -219,7 +219,7 @@ impl ClusterStatus {
                 .release
                 .map(|release| match release {
                     // No hub before 0.6.0 reports its release.
-                    Release::PREVIOUS => format!("  weir {release} or earlier"),
+                    Release::UNANNOUNCED => format!("  weir {release} or earlier"),
                     _ => format!("  weir {release}"),
                 })
                 .unwrap_or_default();

@@ -229,7 +229,10 @@ fn create_token(arguments: CreateArguments, context: &CommandContext) -> ApiResu
     (token.checks, token.limits) = (arguments.checks, limits);
     token.bind_secret(&mut secret, arguments.issuer)?;
     if token.needs_finalization() {
-        membership.check_finalized("an issuer or a token with limits")?;
+        membership.check_finalized(
+            weir_sync::Release::PREVIOUS,
+            "an issuer or a token with limits",
+        )?;
     }
     let hubs = cluster.list_members(&membership);
     let marker_path = get_marker_path(token.hash);

@@ -43,7 +43,7 @@ pub struct Membership {
     pub revoked: BTreeSet<String>,
     /// Hubs abandon a group with a lower epoch. An operator raises it to start a group; at 0 none forms.
     pub min_epoch: u64,
-    /// Whether every hub runs this release, and so decodes its messages and follows its rules (I18).
+    /// Whether the cluster is finalized at 0.6.0 or later, so that every hub takes part in rounds (I18).
     pub is_finalized: bool,
 }
 

@@ -15,7 +15,7 @@ use crate::Job;
 pub trait Host {
     /// Returns the wall clock, in seconds since the Unix epoch.
     fn get_unix_time(&self) -> u64;
-    /// Returns whether the cluster is finalized. Until then, a landing has the result that 0.5.0 gives it.
+    /// Returns whether the cluster is finalized at 0.6.0 or later. Until then, a landing has the result that 0.5.0 gives it.
     fn is_finalized(&self) -> bool;
     /// Returns the cluster's hubs and tokens.
     fn get_membership(&self) -> Arc<Membership>;

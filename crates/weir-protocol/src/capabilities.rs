@@ -31,19 +31,28 @@ impl Capabilities {
     /// In a [`Message::Hello`]: the client watches the hub on another connection, so this one needs few heartbeats, no
     /// digests and no updates of branch records. A hub with [`Self::RELEASE_0_6`] honours it.
     pub const QUIET: Self = Self(4);
+    /// Everything that 0.7.0 added.
+    pub const RELEASE_0_7: Self = Self(8);
     /// Everything that [`Release::PREVIOUS`] understands.
-    pub const PREVIOUS: Self = Self::BRANCHES;
+    pub const PREVIOUS: Self = Self(Self::BRANCHES.0 | Self::RELEASE_0_6.0);
     /// Everything that this release understands.
-    pub const SUPPORTED: Self = Self(Self::PREVIOUS.0 | Self::RELEASE_0_6.0);
+    pub const SUPPORTED: Self = Self(Self::PREVIOUS.0 | Self::RELEASE_0_7.0);
 
     /// Whether every capability of `other` is included.
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0
     }
 
-    /// Whether a hub may store or forward what requires these capabilities only once the cluster is finalized.
-    pub fn needs_finalization(self) -> bool {
-        !Self::PREVIOUS.contains(self)
+    /// Returns the release at which the cluster must be finalized before a hub stores or forwards what requires these
+    /// capabilities.
+    pub fn get_required_release(self) -> Release {
+        if self.contains(Self::RELEASE_0_7) {
+            Release::FORMAT
+        } else if self.contains(Self::RELEASE_0_6) {
+            Release::PREVIOUS
+        } else {
+            Release::UNANNOUNCED
+        }
     }
 }
 
@@ -186,7 +195,7 @@ impl BranchMessage {
 
 impl BranchRequest {
     /// Returns what a hub must understand to take the request. Hubs forward requests, so they refuse one that
-    /// [needs finalization](Capabilities::needs_finalization) until then.
+    /// [needs finalization](Capabilities::get_required_release) until then.
     pub fn get_required_capabilities(&self) -> Capabilities {
         match self {
             Self::Fenced(_, request) => request.get_required_capabilities(),
@@ -293,7 +302,7 @@ impl OrderingMessage {
 
 impl AdminChange {
     /// Returns what a hub must understand to apply the change. Hubs refuse a record that
-    /// [needs finalization](Capabilities::needs_finalization) until then, except [`Self::Finalize`] itself.
+    /// [needs finalization](Capabilities::get_required_release) until then, except [`Self::Finalize`] itself.
     pub fn get_required_capabilities(&self) -> Capabilities {
         match self {
             Self::Finalize { .. } | Self::RevokeIssuedName { .. } => Capabilities::RELEASE_0_6,

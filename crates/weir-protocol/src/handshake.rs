@@ -121,7 +121,7 @@ impl Welcome {
 }
 
 fn write_release(output: &mut Vec<u8>, release: Release) {
-    if release != Release::PREVIOUS {
+    if release != Release::UNANNOUNCED {
         release.write_to(output);
     }
 }
@@ -129,7 +129,7 @@ fn write_release(output: &mut Vec<u8>, release: Release) {
 /// Reads the last known field of a handshake, and skips those that a later release has appended.
 fn read_release(reader: &mut Reader<'_>) -> Result<Release, FormatError> {
     if reader.is_empty() {
-        return Ok(Release::PREVIOUS);
+        return Ok(Release::UNANNOUNCED);
     }
     let release = Release::read_from(reader)?;
     *reader = Reader::new(&[]);

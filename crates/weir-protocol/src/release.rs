@@ -18,9 +18,12 @@ impl Release {
         parse_number(env!("CARGO_PKG_VERSION_PATCH")),
     ]);
     /// The last release that added formats. Hubs use those once the cluster is finalized at it.
-    pub const FORMAT: Self = Self([0, 6, 0]);
+    pub const FORMAT: Self = Self([0, 7, 0]);
+    /// The earliest release whose programs work beside this one's. A cluster with earlier data may lack its
+    /// finalization too.
+    pub const PREVIOUS: Self = Self([0, 6, 0]);
     /// The release of a node that announces none, and of a cluster without a finalization record.
-    pub const PREVIOUS: Self = Self([0, 5, 0]);
+    pub const UNANNOUNCED: Self = Self([0, 5, 0]);
 
     pub(crate) fn write_to(self, output: &mut Vec<u8>) {
         output.extend(self.0);
@@ -40,7 +43,7 @@ const fn parse_number(text: &str) -> u8 {
 
 impl Default for Release {
     fn default() -> Self {
-        Self::PREVIOUS
+        Self::UNANNOUNCED
     }
 }
 

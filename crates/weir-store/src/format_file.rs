@@ -8,6 +8,8 @@ const PREFIX: &str = "weir-store-format-";
 const VERSION: &str = "1";
 /// The second version of a hub's store in a finalized cluster. 0.5.0 refuses it by name, so it ignores nothing there.
 const FINALIZED_VERSION: &str = "2-finalized-at-0.6.0";
+/// The further version of a store that 0.6.0 must not open: that of a hub that is finalized at 0.7.0, or of a leaf.
+const EXCLUSIVE_VERSION: &str = "3-requires-0.7.0";
 
 /// The file that exists in a directory while a restore fills it. No store opens there until it is removed.
 pub const INCOMPLETE_RESTORE_NAME: &str = "weir-restore-incomplete";
@@ -31,9 +33,9 @@ pub(crate) fn check_format(disk: &dyn Disk) -> Result<bool, StoreError> {
     let reason = match names
         .iter()
         .filter_map(|name| name.strip_prefix(PREFIX))
-        .max_by_key(|text| ![VERSION, FINALIZED_VERSION].contains(text))
+        .max_by_key(|text| ![VERSION, FINALIZED_VERSION, EXCLUSIVE_VERSION].contains(text))
     {
-        Some(VERSION | FINALIZED_VERSION) => return Ok(true),
+        Some(VERSION | FINALIZED_VERSION | EXCLUSIVE_VERSION) => return Ok(true),
         Some(version) => {
             format!(
                 "the store has version {version}, and this release of weir reads version {VERSION}"
@@ -58,13 +60,25 @@ pub(crate) fn has_finalized_format(disk: &dyn Disk) -> bool {
         .is_ok()
 }
 
-/// Durably marks `disk` as a store that no earlier release may open.
+/// Durably marks `disk` as a store that no release before 0.6.0 may open.
 pub(crate) fn write_finalized_format(disk: &dyn Disk) -> Result<(), StoreError> {
     if has_finalized_format(disk) {
         return Ok(());
     }
     create_file(disk, FINALIZED_VERSION)
         .map_err(|error| StoreError::from_io("mark the store as finalized", &error))
+}
+
+/// Durably marks `disk` as a store that no earlier release may open.
+pub(crate) fn write_exclusive_format(disk: &dyn Disk) -> Result<(), StoreError> {
+    if disk
+        .get_size(&format!("{PREFIX}{EXCLUSIVE_VERSION}"))
+        .is_ok()
+    {
+        return Ok(());
+    }
+    create_file(disk, EXCLUSIVE_VERSION)
+        .map_err(|error| StoreError::from_io("mark the store's version", &error))
 }
 
 fn create_file(disk: &dyn Disk, version: &str) -> std::io::Result<()> {

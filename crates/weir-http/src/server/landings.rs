@@ -17,7 +17,7 @@ use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_node::{NodeError, select_landing_sources};
 use weir_protocol::{BranchRequest, LandingKind, LandingOutcome, LandingRequest};
 use weir_store::ManifestInfo;
-use weir_sync::{is_abandoned, select_landed_manifests};
+use weir_sync::{Release, is_abandoned, select_landed_manifests};
 
 use super::access::Caller;
 use super::body::RequestBody;
@@ -256,7 +256,13 @@ pub(super) async fn cancel_closed_forks(
 ) -> ApiResult<HashMap<Id, Option<bool>>> {
     let closings = manifests.iter().filter(|manifest| manifest.closed);
     let closings = Vec::from_iter(closings.map(|manifest| (manifest.id, manifest.branch.clone())));
-    if closings.is_empty() || !context.hub().shared().get_membership().is_finalized() {
+    if closings.is_empty()
+        || !context
+            .hub()
+            .shared()
+            .get_membership()
+            .is_finalized_at(Release::PREVIOUS)
+    {
         return Ok(HashMap::new());
     }
     let select_forks = move |queries: &LocalQueries| {

@@ -129,12 +129,17 @@ impl Membership {
 
     /// Whether hubs may store and forward the formats of this release (I18). Once true, it stays true.
     pub fn is_finalized(&self) -> bool {
-        self.finalized_release >= Release::FORMAT
+        self.is_finalized_at(Release::FORMAT)
     }
 
-    /// Fails with [`SyncError::not_finalized`] for `feature` unless [`Self::is_finalized`].
-    pub fn check_finalized(&self, feature: &str) -> Result<(), SyncError> {
-        if self.is_finalized() {
+    /// Whether hubs may store and forward the formats of `release`.
+    pub fn is_finalized_at(&self, release: Release) -> bool {
+        self.finalized_release >= release
+    }
+
+    /// Fails with [`SyncError::not_finalized`] for `feature` unless the cluster is finalized at `release`.
+    pub fn check_finalized(&self, release: Release, feature: &str) -> Result<(), SyncError> {
+        if self.is_finalized_at(release) {
             Ok(())
         } else {
             Err(SyncError::not_finalized(feature))

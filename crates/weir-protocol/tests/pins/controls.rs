@@ -96,6 +96,9 @@ fn a_downgraded_message_needs_nothing_of_0_6_0() {
     for mut message in list_hub_messages() {
         message.downgrade();
         let capabilities = Message::Branch(message.clone()).get_required_capabilities();
-        assert!(!capabilities.needs_finalization(), "{message:?}");
+        assert!(
+            !capabilities.contains(weir_protocol::Capabilities::RELEASE_0_6),
+            "{message:?}"
+        );
     }
 }

@@ -24,7 +24,7 @@ pub(crate) fn create_hello() -> Hello {
         lane: Lane::Small,
         is_scoped: true,
         token: Some("secret".into()),
-        release: Release::PREVIOUS,
+        release: Release::UNANNOUNCED,
     }
 }
 
@@ -34,7 +34,7 @@ pub(crate) fn create_welcome() -> Welcome {
         name: "hub".into(),
         state: NodeState::Serving,
         is_lagging: true,
-        release: Release::PREVIOUS,
+        release: Release::UNANNOUNCED,
     }
 }
 

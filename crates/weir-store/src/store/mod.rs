@@ -30,7 +30,7 @@ pub(crate) use self::loss::{
 pub(crate) use self::outlines::build_outline;
 use crate::base_cache::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
-use crate::format_file::{has_finalized_format, write_finalized_format};
+use crate::format_file::{has_finalized_format, write_exclusive_format, write_finalized_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};
 use crate::log::Segments;
@@ -277,12 +277,17 @@ impl Store {
         Ok(items)
     }
 
-    /// Durably marks a hub's store as one of a finalized cluster, which no earlier release opens (I18). From then
+    /// Durably marks a hub's store as one of a finalized cluster, which no release before 0.6.0 opens (I18). From then
     /// on, summaries keep only outlines of the manifests that follow their files.
     pub fn mark_finalized(&self) -> Result<(), StoreError> {
         write_finalized_format(&*self.shared.segments.disk)?;
         self.shared.is_finalized.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Durably marks the store as one that no earlier release opens (I18).
+    pub fn exclude_earlier_releases(&self) -> Result<(), StoreError> {
+        write_exclusive_format(&*self.shared.segments.disk)
     }
 
     /// Fails the store, so that the next open rebuilds the index from the log. A read that

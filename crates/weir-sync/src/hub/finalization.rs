@@ -7,11 +7,16 @@ use crate::replica::Role;
 use crate::{AdminChange, ErrorCode, SyncError};
 
 impl Hub {
-    /// Keeps earlier releases out of the data directory once the cluster is finalized. That takes one fsync in the
+    /// Keeps the releases before the cluster's finalized one out of the data directory. That takes two fsyncs in the
     /// store's life. After a failure, as on a full disk, the next call tries again.
     pub(super) fn mark_store_finalized(&mut self) {
-        if !self.is_store_finalized && self.administration.membership.is_finalized() {
-            self.is_store_finalized = self.replica.store.mark_finalized().is_ok();
+        let release = self.administration.membership.get_finalized_release();
+        let store = &self.replica.store;
+        if release > self.store_release
+            && store.mark_finalized().is_ok()
+            && (release < Release::FORMAT || store.exclude_earlier_releases().is_ok())
+        {
+            self.store_release = release;
         }
     }
 
@@ -19,10 +24,10 @@ impl Hub {
     pub(super) fn check_admin_change(&self, change: &AdminChange) -> Result<(), SyncError> {
         match change {
             &AdminChange::Finalize { release } => self.check_finalization(release),
-            _ if change.get_required_capabilities().needs_finalization() => self
-                .replica
-                .check_finalized("this change of the hubs or tokens"),
-            _ => Ok(()),
+            _ => self.replica.check_finalized(
+                change.get_required_capabilities(),
+                "this change of the hubs or tokens",
+            ),
         }
     }
 

@@ -70,7 +70,8 @@ pub struct Hub {
     lost_batches: LostBatchRecovery,
     next_client_check_time: Time,
     has_warned_of_recovery: bool,
-    is_store_finalized: bool,
+    /// The finalized release that the store has been marked with.
+    store_release: crate::Release,
     /// Whether the driver has asked for its last flush, after which there is no later tick.
     is_stopping: bool,
 }
@@ -146,7 +147,7 @@ impl Hub {
             lost_batches: LostBatchRecovery::load(&replica),
             next_client_check_time: now,
             has_warned_of_recovery: false,
-            is_store_finalized: false,
+            store_release: crate::Release::UNANNOUNCED,
             is_stopping: false,
             replica,
             replication: Replication::default(),

@@ -371,7 +371,7 @@ impl BranchClient {
         // A hub of the previous release proves that the cluster is not finalized.
         let is_unsupported = |request: &BranchRequest| {
             let capabilities = request.get_required_capabilities();
-            capabilities.needs_finalization()
+            capabilities.get_required_release() > crate::Release::UNANNOUNCED
                 && replica.is_established(connection)
                 && !replica.has_capabilities(connection, capabilities)
         };

@@ -115,7 +115,7 @@ impl Connection {
             is_following: false,
             is_scoped: false,
             capabilities: Capabilities::NONE,
-            release: Release::PREVIOUS,
+            release: Release::UNANNOUNCED,
             last_receive_time: now,
             liveness: Liveness::Heartbeats,
             last_data_time: now,

@@ -129,9 +129,19 @@ impl Replica {
             .is_some_and(|connection| connection.capabilities.contains(capabilities))
     }
 
-    /// Fails, with an error that names `feature`, unless this hub knows that the cluster is finalized (I18).
-    pub(crate) fn check_finalized(&self, feature: &str) -> Result<(), SyncError> {
-        self.shared.get_membership().check_finalized(feature)
+    /// Fails, with an error that names `feature`, unless this hub may store and forward what requires `capabilities` (I18).
+    pub(crate) fn check_finalized(
+        &self,
+        capabilities: Capabilities,
+        feature: &str,
+    ) -> Result<(), SyncError> {
+        match capabilities.get_required_release() {
+            Release::UNANNOUNCED => Ok(()),
+            release => self
+                .shared
+                .get_membership()
+                .check_finalized(release, feature),
+        }
     }
 
     /// Sends `message`, unless the connection has been closed or lacks the capability.

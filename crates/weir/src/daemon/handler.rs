@@ -141,15 +141,7 @@ impl RequestHandler {
                 || connection.has_streamed.load(Relaxed)
                 || !result.as_ref().is_err_and(|error| error.retryable)
             {
-                return result.map_err(|mut error| {
-                    // The command line of 0.5.0 cannot parse this code.
-                    if error.code == ErrorCode::BranchPaused
-                        && request.version.as_deref() == Some("0.5.0")
-                    {
-                        error.code = ErrorCode::ChecksPending;
-                    }
-                    error
-                });
+                return result;
             }
             if let Some(seconds) = &mut request.timeout_seconds {
                 *seconds = (*seconds - start_time.elapsed().as_secs_f64()).max(0.0);
@@ -381,10 +373,7 @@ impl OperationCall<'_> {
             .author
             .as_deref()
             .filter(|author| !author.trim().is_empty());
-        let mut tree_caller = request.caller.clone().unwrap_or_default();
-        // The command line of 0.5.0 runs the hooks, and does not say so.
-        tree_caller.runs_hooks |=
-            request.version.as_deref() == Some("0.5.0") && tree_caller.umask.is_some();
+        let tree_caller = request.caller.clone().unwrap_or_default();
         let environment = Environment {
             working_directory: match &request.directory {
                 Some(directory) => tree_root.join(&**directory),

@@ -71,6 +71,16 @@ pub(crate) fn unpack_release(version: &str, leaf_names: &[&str]) -> Cluster {
         replace_credentials(&mut config, &read_table(&generated.join(generated_name)));
         fs::write(path, config.to_string()).unwrap();
     }
+    // Since 0.6.0 a leaf's token is in a file of its own.
+    for name in leaf_names {
+        for file in [".git/weir/token", ".weir/secret/.git/token"] {
+            let path = root.join(name).join(file);
+            if path.exists() {
+                let config = read_table(&generated.join("client.toml"));
+                fs::write(path, config["token"].as_str().unwrap()).unwrap();
+            }
+        }
+    }
     cluster
 }
 
@@ -203,6 +213,11 @@ fn data_of_version_0_4_0_opens_whole_and_stays_usable() {
 #[test]
 fn data_of_version_0_5_0_opens_whole_and_stays_usable() {
     check_release("0.5.0");
+}
+
+#[test]
+fn data_of_version_0_6_0_opens_whole_and_stays_usable() {
+    check_release("0.6.0");
 }
 
 fn check_release(version: &str) {
@@ -532,6 +547,16 @@ fn unfinished_work_of_version_0_4_0_lands_after_the_upgrade() {
 #[test]
 fn unfinished_work_of_version_0_5_0_lands_after_the_upgrade() {
     check_unfinished_work("0.5.0-protected");
+}
+
+#[test]
+fn backup_of_version_0_6_0_restores_tips_policies_checks_and_tags() {
+    assert_same_branch_records(&restore_backup("0.6.0-protected"));
+}
+
+#[test]
+fn unfinished_work_of_version_0_6_0_lands_after_the_upgrade() {
+    check_unfinished_work("0.6.0-protected");
 }
 
 fn check_unfinished_work(archive: &str) {

@@ -13,7 +13,7 @@ use weir_check::local::{UpgradeOptions, run_upgrade};
 use crate::support::{Agent, Cluster, CommandExt, build_command, can_mount_trees, report_skip};
 
 const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
-const PREVIOUS_VERSION: &str = "0.5.0";
+const PREVIOUS_VERSION: &str = "0.6.0";
 
 /// The binary of [`PREVIOUS_VERSION`].
 struct PreviousRelease(PathBuf);

@@ -13,7 +13,7 @@ use crate::tree::Tree;
 
 const TIMEOUT_SECONDS: u64 = 30;
 const PAUSE_MILLISECONDS: u64 = 50;
-/// What a daemon of 0.5.0 tells a command of that release which has waited for 100 ms when the daemon is replaced.
+/// What a daemon of the previous release tells a command of that release which has waited for 100 ms when the daemon is replaced.
 const INTERRUPTION_MESSAGE: &str = "the daemon is stopping";
 
 /// What the tasks of one or more agents took.

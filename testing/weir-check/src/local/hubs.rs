@@ -59,14 +59,6 @@ pub(super) fn interpose_proxy(hub: &mut toml::Value) -> Result<Proxy> {
 impl LocalCluster {
     /// Creates a cluster in the directory of `cli`, and waits until it serves.
     pub(super) fn start(cli: Cli, hub_count: u64) -> Result<Self> {
-        let cluster = Self::start_unbootstrapped(cli, hub_count)?;
-        run_cluster_command(&cluster.cli, &["bootstrap"])?;
-        cluster.wait_until_serving()?;
-        Ok(cluster)
-    }
-
-    /// Creates the cluster's files, and starts its hubs. Only those of 0.5.0 then form a group by themselves.
-    pub(super) fn start_unbootstrapped(cli: Cli, hub_count: u64) -> Result<Self> {
         let mut cluster = Self {
             cli,
             hubs: Vec::new(),
@@ -83,6 +75,8 @@ impl LocalCluster {
         )?;
         cluster.interpose_proxies()?;
         cluster.start_hubs()?;
+        run_cluster_command(&cluster.cli, &["bootstrap"])?;
+        cluster.wait_until_serving()?;
         Ok(cluster)
     }
 

@@ -366,8 +366,7 @@ pub fn run_upgrade(options: UpgradeOptions) -> Result<UpgradeReport> {
     }
 
     let session = &Session::new(Recorder::create(&records_directory)?, options.seed);
-    let mut cluster = LocalCluster::start_unbootstrapped(operator.clone(), HUB_COUNT as u64)?;
-    cluster.wait_until_serving()?;
+    let mut cluster = LocalCluster::start(operator.clone(), HUB_COUNT as u64)?;
     let client_config = &cluster.get_client_config();
     let leaf_options = LeafOptions {
         binary: previous.binary.clone(),

@@ -19,7 +19,7 @@ use weir_os::files::allow_absence;
 use weir_store::{
     FlushWitness, FrameCopy, LogPosition, RecoveryReport, StoreWriter, read_unless_damaged,
 };
-use weir_sync::{Hub, SharedState};
+use weir_sync::{Hub, Release, SharedState};
 
 use self::slots::{encode_slot, get_slot_offset, insert_slots, remove_slots};
 use crate::error::{IoContext, NodeError};
@@ -281,7 +281,7 @@ pub(super) async fn write_positions(
     while positions.changed().await.is_ok() {
         let (file, position) = (file.clone(), positions.borrow_and_update().clone());
         // 0.5.0 cannot read a file with slots.
-        let has_slots = shared.get_membership().is_finalized();
+        let has_slots = shared.get_membership().is_finalized_at(Release::PREVIOUS);
         let result =
             tokio::task::spawn_blocking(move || file.replace_content(&position, has_slots)).await;
         report_first_error(&mut is_failing, result.ok().and_then(Result::err));

@@ -137,8 +137,8 @@ impl Forwarder {
         caller: Caller,
         request: BranchRequest,
     ) {
-        if request.get_required_capabilities().needs_finalization()
-            && let Err(error) = replica.check_finalized("this request")
+        if let Err(error) =
+            replica.check_finalized(request.get_required_capabilities(), "this request")
         {
             return caller.reply(replica, Err(error));
         }

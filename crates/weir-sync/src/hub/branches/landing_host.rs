@@ -16,7 +16,7 @@ use super::sources::{Continuation, SourceQuorum};
 use crate::hub::revocations::RevokedNames;
 use crate::job::Output;
 use crate::replica::Replica;
-use crate::{ErrorCode, Membership, SyncError};
+use crate::{ErrorCode, Membership, Release, SyncError};
 
 pub(super) struct LandingHost<'a> {
     pub(super) replica: &'a mut Replica,
@@ -53,7 +53,10 @@ impl weir_landing::Host for LandingHost<'_> {
     }
 
     fn is_finalized(&self) -> bool {
-        self.replica.shared.get_membership().is_finalized()
+        self.replica
+            .shared
+            .get_membership()
+            .is_finalized_at(Release::PREVIOUS)
     }
 
     fn get_membership(&self) -> Arc<Membership> {

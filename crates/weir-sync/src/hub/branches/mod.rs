@@ -43,8 +43,8 @@ use self::sources::SourceWatches;
 use self::tip_log::ConsensusHost;
 use crate::replica::{Replica, Role};
 use crate::{
-    AdminChange, ConnectionId, DeferredLandingEvent, ListingQuery, Membership, NodeState, Removal,
-    SyncError,
+    AdminChange, ConnectionId, DeferredLandingEvent, ListingQuery, Membership, NodeState, Release,
+    Removal, SyncError,
 };
 
 /// The result of a job that [`Branches`] started.
@@ -127,7 +127,7 @@ impl Branches {
                 .map(|hub| hub.name)
                 .collect(),
             min_epoch: membership.get_min_epoch(),
-            is_finalized: membership.is_finalized(),
+            is_finalized: membership.is_finalized_at(Release::PREVIOUS),
             ..weir_consensus::Membership::default()
         };
         for change in membership.list_hub_changes() {

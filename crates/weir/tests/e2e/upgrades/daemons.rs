@@ -145,7 +145,7 @@ fn a_daemon_refuses_the_command_lines_that_it_does_not_serve() {
     for (version, is_served) in [
         (PREVIOUS_VERSION, true),
         (CURRENT_VERSION, true),
-        ("0.4.0", false),
+        ("0.5.0", false),
         ("9.0.0", false),
         ("next", false),
     ] {
@@ -295,23 +295,5 @@ fn previous_command_line_runs_its_hook_and_commits_through_the_current_daemon() 
     outcome.expect_error(1, "hook_failed");
     agent.write_file("settings.txt", "");
     previous.run_json(&agent, &["commit", "-m", "Edit"]);
-    assert_eq!(get_daemon_version(&agent), CURRENT_VERSION);
-}
-
-#[test]
-fn previous_command_line_reports_a_pause_as_pending_checks_through_the_current_daemon() {
-    let Some(previous) = PreviousRelease::find() else {
-        return;
-    };
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("alice", &[]);
-    agent.write_file("file", "first");
-    agent.commit_and_push("Start");
-    (cluster.run_admin_command(&["branch", "pause", "main"])).expect_success();
-    agent.write_file("file", "second");
-    agent.run_json(&["commit", "-m", "Edit", "--branch", "task"]);
-    let command = agent.build_command(&["--json", "land"]);
-    let outcome = previous.convert_command(&command).run();
-    outcome.expect_error(4, "checks_pending");
     assert_eq!(get_daemon_version(&agent), CURRENT_VERSION);
 }

@@ -68,7 +68,7 @@ fn push_finalization(cluster: &Cluster, release: Release) -> Result<[String; 2],
 }
 
 #[test]
-fn limits_need_finalization_and_bind_older_leaves_and_no_older_hub_accepts_them() {
+fn limits_of_the_previous_release_work_before_finalization_and_bind_its_leaves() {
     let Some(previous) = PreviousRelease::find() else {
         return;
     };
@@ -78,39 +78,7 @@ fn limits_need_finalization_and_bind_older_leaves_and_no_older_hub_accepts_them(
         let output = config_path.to_str().unwrap();
         cluster.run_admin_command(&["token", "create", "agent", option, "--output", output])
     };
-    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
-    let (mut token, mut secret) =
-        weir_node::provision::generate_token("early", weir_sync::Access::Write, None);
-    token.limits.branches.push("early/*".into());
-    token.bind_secret(&mut secret, false).unwrap();
-    let record =
-        AdminKey::from_seed(&admin.admin_private_key).sign_change(&AdminChange::AddToken(token));
-    let records = [record.unwrap()];
-    let early_config = weir_node::ClientConfig {
-        token: secret,
-        ..admin.client.clone()
-    };
-    for upgraded_names in [&[][..], &HUB_NAMES[..2]] {
-        upgrade_hubs(&cluster, upgraded_names);
-        for option in ["--branch=agent/*", "--path=docs", "--issuer"] {
-            let error = create_token(option).expect_error(1, "incompatible");
-            assert!(get_string(&error, "message").contains("weir cluster finalize"));
-        }
-        // Neither release stores the record, as if the command had not checked.
-        for name in ["hub-1", "hub-3"] {
-            for (config, records) in [(&admin.client, &records[..]), (&early_config, &[])] {
-                let result = block_on(crate::support::hubs::push_records(
-                    config, name, records, false,
-                ));
-                assert!(
-                    matches!(&result, Err(NodeError::Refused(error)) if !error.code.is_retryable()),
-                    "{result:?}"
-                );
-            }
-        }
-    }
-    upgrade_hubs(&cluster, &HUB_NAMES[2..]);
-    cluster.run_cluster_command(&["finalize"]).expect_success();
+    upgrade_hubs(&cluster, &HUB_NAMES[..2]);
     create_token("--branch=agent/*").expect_json();
 
     let old_leaf = crate::support::Agent::new(cluster.get_root().join("old"), "old");
@@ -153,13 +121,13 @@ fn finalize_needs_every_hub_on_this_release_and_older_leaves_keep_working() {
         .arg(cluster.get_directory())
         .run()
         .expect_success();
-    assert_eq!(text.matches("weir 0.5.0 or earlier").count(), 1, "{text}");
+    assert_eq!(text.matches("weir 0.6.0").count(), 1, "{text}");
     let error = cluster
         .run_cluster_command(&["finalize"])
         .expect_error(1, "incompatible");
-    assert!(get_string(&error, "message").contains("hub-3 runs 0.5.0"));
+    assert!(get_string(&error, "message").contains("hub-3 runs 0.6.0"));
     let error = push_finalization(&cluster, Release::FORMAT).unwrap_err();
-    assert!(error.to_string().contains("hub-3 runs 0.5.0"), "{error}");
+    assert!(error.to_string().contains("hub-3 runs 0.6.0"), "{error}");
 
     stop_hub(&cluster, "hub-3");
     let error = cluster
@@ -171,9 +139,10 @@ fn finalize_needs_every_hub_on_this_release_and_older_leaves_keep_working() {
     let agent = cluster.clone_agent("closer", &[]);
     agent.write_file("fork", "fork");
     let fork = get_string(&agent.run_json(&["commit", "-m", "Fork"]), "id");
-    let outcome = agent.try_json(&["close", &fork, "--push"]);
-    assert_eq!(outcome.expect_json().get("cancelled"), None);
-    assert!(outcome.stderr.contains("`weir cluster finalize`"));
+    assert_eq!(
+        agent.run_json(&["close", &fork, "--push"])["cancelled"],
+        true
+    );
     for _ in 0..2 {
         assert_eq!(
             cluster.run_cluster_command(&["finalize"]).expect_json()["finalized"],
@@ -181,10 +150,6 @@ fn finalize_needs_every_hub_on_this_release_and_older_leaves_keep_working() {
         );
     }
 
-    assert_eq!(
-        agent.run_json(&["close", &fork, "--push"])["cancelled"],
-        true
-    );
     agent.run_json(&["daemon", "stop"]);
 
     old_leaf.write_file("after", "after");
@@ -226,7 +191,7 @@ fn an_older_hub_that_returns_after_finalization_is_told_why_it_cannot_serve() {
             .unwrap(),
     );
     let expected =
-        "the cluster is finalized at weir 0.6.0, and hub-3 runs 0.5.0: install 0.6.0 or later";
+        "the cluster is finalized at weir 0.7.0, and hub-3 runs 0.6.0: install 0.7.0 or later";
     wait_until("the hub has logged the refusal", || {
         fs::read_to_string(&log_path).unwrap().contains(expected)
     });
@@ -237,7 +202,7 @@ fn an_older_hub_that_returns_after_finalization_is_told_why_it_cannot_serve() {
     let status = get_status(&cluster);
     assert_eq!(status["hubs"][2]["state"], "recovering");
     assert!(
-        get_string(&status["hubs"][2], "detail").contains("install 0.6.0"),
+        get_string(&status["hubs"][2], "detail").contains("install 0.7.0"),
         "{status}"
     );
 
@@ -251,7 +216,7 @@ fn an_older_hub_that_returns_after_finalization_is_told_why_it_cannot_serve() {
         .run();
     let error = outcome.expect_error(1, "incompatible");
     assert!(
-        get_string(&error, "message").contains("finalized-at-0.6.0"),
+        get_string(&error, "message").contains("requires-0.7.0"),
         "{error}"
     );
 }
@@ -328,7 +293,7 @@ fn a_rebuild_or_an_added_hub_does_not_finalize_a_cluster() {
 }
 
 #[test]
-fn controls_wait_for_finalization_and_then_bind_older_leaves() {
+fn controls_of_the_previous_release_work_before_finalization_and_bind_its_leaves() {
     let Some(previous) = PreviousRelease::find() else {
         return;
     };
@@ -341,31 +306,17 @@ fn controls_wait_for_finalization_and_then_bind_older_leaves() {
     );
     let old_scoped =
         previous.clone_agent(&cluster, "old-scoped", &["--branch", "*", "--depth", "1"]);
-    let protect =
-        || cluster.run_admin_command(&["branch", "protect", "main", "--tip-check", "unit"]);
-    let outcome_on_previous_hubs = protect();
     upgrade_hubs(&cluster, &HUB_NAMES);
     let runner = cluster.clone_with_token("runner", &["--check", "unit"]);
-    let set_check =
-        || runner.try_json(&["check", "set", &root, "unit", "passed", "--message", "Fine"]);
-    for outcome in [
-        outcome_on_previous_hubs,
-        protect(),
-        set_check(),
-        cluster.run_admin_command(&["branch", "pause", "main"]),
-    ] {
-        let error = outcome.expect_error(1, "incompatible");
-        assert!(get_string(&error, "message").contains("cluster finalize"));
-    }
-    cluster.run_cluster_command(&["finalize"]).expect_json();
-    protect().expect_json();
-    set_check().expect_json();
+    (cluster.run_admin_command(&["branch", "protect", "main", "--tip-check", "unit"]))
+        .expect_json();
+    runner.run_json(&["check", "set", &root, "unit", "passed", "--message", "Fine"]);
     for (leaf, name) in [(&old_full, "full"), (&old_scoped, "scoped")] {
         runner.run_json(&["branch", "pause", "main"]);
         leaf.write_file(name, name);
         previous.run_json(leaf, &["commit", "-m", name, "--branch", name]);
         let mut land = previous.convert_command(&leaf.build_command(&["land", "--json"]));
-        let error = land.run().expect_error(4, "checks_pending");
+        let error = land.run().expect_error(4, "branch_paused");
         assert!(get_string(&error, "message").contains("paused"));
         runner.run_json(&["branch", "resume", "main"]);
         previous.run_json(leaf, &["land"]);
@@ -382,7 +333,6 @@ fn controls_wait_for_finalization_and_then_bind_older_leaves() {
             ["main"]
         );
     }
-    // The next command of this release restarts the daemon, which then gets the records that it was not sent.
     old_scoped.run_json(&["pull"]);
     assert_eq!(old_scoped.run_json(&["show", "main@passed"])["id"], root);
 }

@@ -9,6 +9,7 @@ use weir_protocol::{
 };
 
 use super::{Leading, PendingRead};
+use crate::Release;
 use crate::SyncError;
 use crate::hub::branches::mesh::Mesh;
 use crate::replica::Replica;
@@ -38,7 +39,10 @@ impl Leading {
                 continue;
             }
             if let Ok(Answer::Protection(_)) = result
-                && replica.shared.get_membership().is_finalized()
+                && replica
+                    .shared
+                    .get_membership()
+                    .is_finalized_at(Release::PREVIOUS)
             {
                 // New tip checks define another passed tip, which the response must have.
                 self.leader
