@@ -1214,6 +1214,7 @@ components:
         needs_rebuild: { type: boolean, description: Whether too many voters have lost their logs. }
         needs_bootstrap: { type: boolean, description: "Whether no hub has a tip log, so that the hubs wait for `weir cluster bootstrap`." }
         lineage: { type: array, items: { type: array, items: { type: integer } }, description: The epoch and log index of its newest stored branch record. It is empty if there is none. }
+        unshown_records: { type: object, description: "For each branch or ledger whose newest stored record it does not show yet, the epoch and log index of the `stored` and the `shown` one." }
         min_epoch: { type: integer, description: The least epoch that the last `weir cluster bootstrap` or `rebuild` allows. }
         flush_error: { type: [string, "null"], description: Why it cannot write its tip log. }
 

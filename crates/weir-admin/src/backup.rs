@@ -162,11 +162,15 @@ fn create_backup(
     let mut backup = run_update()?;
     let log_files = check_log_files(&directory.join(LEAF_STORE_DIRECTORY))?;
     if backup.status.damaged_count > 0
+        || backup.tag_damage.is_some()
         || !IntactFrames::is_whole_log(log_files, backup.status.log_bytes)
     {
         let summary = BackupSummary::from(&backup.status);
         verify_and_repair(directory, &config.token, &summary, backup.epoch, context)?;
         backup = run_update()?;
+    }
+    if let Some(error) = backup.tag_damage {
+        return Err(error.into());
     }
     let (store_status, hub_names) = (backup.status, backup.hub_names);
     let mut document = json!(VisibleSummary::from(&store_status));

@@ -13,7 +13,7 @@ use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{IoContext, write_private_file};
 use weir_os::files::allow_absence;
 use weir_protocol::BranchRecord;
-use weir_store::Store;
+use weir_store::{Store, StoreError};
 use weir_sync::{Status, list_shown_records, list_tags};
 
 use super::directory::remove_file_durably;
@@ -64,9 +64,16 @@ impl Baseline {
             file.branches = branches
                 .map(|record| describe_branch(store, record))
                 .collect::<ApiResult<_>>()?;
-            let tags = list_tags(store)?.into_iter();
-            file.tags =
-                Vec::from_iter(tags.map(|tag| json!({ "name": tag.name, "target": tag.target })));
+            match list_tags(store) {
+                // The file has the tags of the last update, and the next one repairs the page.
+                Err(StoreError::Damaged(_)) => {}
+                result => {
+                    let tags = result?.into_iter();
+                    file.tags = Vec::from_iter(
+                        tags.map(|tag| json!({ "name": tag.name, "target": tag.target })),
+                    );
+                }
+            }
         }
         write_epoch_file(directory, epoch, &file)?;
         if legacy_vector.is_some() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use weir_console::context::CommandContext;
 use weir_format::{Id, Kind, Pusher, Reference, VersionVector};
@@ -20,6 +20,7 @@ use weir_sync::{
 use super::backup_epoch::{Baseline, get_hub_epoch};
 use super::directory::is_present;
 use super::membership::{call_hub_while_reachable, may_hold_last_copy};
+use super::process::POLL_INTERVAL;
 use super::status::{PROBE_TIMEOUT, map_hubs};
 use super::store_copy::list_files;
 
@@ -35,6 +36,8 @@ pub(super) struct UpdatedBackup {
     pub epoch: u64,
     /// The hubs that answered a pull.
     pub hub_names: Vec<String>,
+    /// Why the tags could not be read. New ones are then still hidden.
+    pub tag_damage: Option<StoreError>,
 }
 
 /// Repeats `attempt` a few times while it fails as unavailable, since a hub may have been silent only briefly.
@@ -73,11 +76,14 @@ pub(super) fn update_backup(
         // A read-only store could not discard an index that these reads find damaged.
         let leaf = LeafHandle::open(directory, Connectivity::Offline, Some(&config.token))?;
         let round_result = check_absent_hubs(leaf.store(), config, &known_hubs, &hub_names);
-        let targets = list_absent_tag_targets(leaf.store())?;
+        let (targets, tag_damage) = match list_absent_tag_targets(leaf.store()) {
+            Err(error @ StoreError::Damaged(_)) => (BTreeSet::new(), Some(error)),
+            result => (result?, None),
+        };
         // A commit that is absent after a whole round is absent on the hubs too.
         let has_targets =
             targets.is_empty() || (round_result.is_ok() && targets.is_subset(&earlier_targets));
-        if has_targets && read_hidden_tags_record(leaf.store())?.is_some() {
+        if has_targets && tag_damage.is_none() && read_hidden_tags_record(leaf.store())?.is_some() {
             leaf.begin_request(Request::ShowHiddenTags)
                 .wait(context.get_timeout())?;
         }
@@ -95,6 +101,7 @@ pub(super) fn update_backup(
                 status,
                 epoch,
                 hub_names,
+                tag_damage,
             });
         }
         earlier_targets = targets;
@@ -154,7 +161,9 @@ fn pull_from_serving_hubs(
         let hub = leaf_config.find_hub(&name)?;
         let timeout = context.get_timeout();
         // It is `None` if the hub has failed since it reported its status.
-        let can_pull = if is_incomplete {
+        let can_pull = if !wait_until_shown(config, hub, &status, timeout)? {
+            None
+        } else if is_incomplete {
             if merged_vector.includes(vector)
                 || are_missing_batches_client_pushes(directory, config, &merged_vector, vector)?
             {
@@ -223,6 +232,46 @@ fn pull_from_serving_hubs(
         ));
     }
     Ok((pulled_names, asked_hubs))
+}
+
+/// Waits until `hub` shows the branch records that it had only stored in `status`. They may have been acknowledged, and a
+/// pull brings only shown ones. Returns `false` if the hub stops serving.
+fn wait_until_shown(
+    config: &ClientConfig,
+    hub: &HubAddress,
+    status: &Status,
+    timeout: Duration,
+) -> ApiResult<bool> {
+    let list_unshown = |status: &Status| {
+        let group = status.consensus.as_ref();
+        group
+            .map(|group| group.unshown_records.clone())
+            .unwrap_or_default()
+    };
+    let mut awaited_records = list_unshown(status);
+    let deadline = Instant::now() + timeout;
+    while let Some(name) = awaited_records.keys().next() {
+        if Instant::now() >= deadline {
+            let message = format!(
+                "{} does not show its newest record of {name:?} yet",
+                hub.name
+            );
+            return Err(
+                ApiError::new(ErrorCode::Timeout, message).with_hint("run the same command again")
+            );
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        let Ok(statuses) = find_serving_hubs(config, std::slice::from_ref(hub)) else {
+            return Ok(false);
+        };
+        let unshown_records = list_unshown(&statuses[0]);
+        awaited_records.retain(|name, awaited| {
+            unshown_records
+                .get(name)
+                .is_some_and(|record| record.shown < awaited.stored)
+        });
+    }
+    Ok(true)
 }
 
 /// Whether each batch of the backup's `vector` that `hub_vector` lacks is a client's push. Each entry of the tip log has
@@ -340,7 +389,7 @@ fn check_absent_hubs(
 }
 
 /// A page of tags does not reference their commits, so it can arrive first.
-fn list_absent_tag_targets(store: &Store) -> ApiResult<BTreeSet<Id>> {
+fn list_absent_tag_targets(store: &Store) -> Result<BTreeSet<Id>, StoreError> {
     let mut targets = BTreeSet::new();
     for tag in list_stored_tags(store)? {
         if !store.is_visible(tag.target)? {

@@ -16,7 +16,9 @@ use super::directory::ClusterDirectory;
 use super::finalize::{FINALIZE_CHANGE, check_releases};
 use super::membership::{ClusterView, publish_changes};
 use super::process::{LocalHub, POLL_INTERVAL};
-use super::revocations::list_missing_revocations;
+use super::reconfiguration_plan::ADDED_GENERATION;
+use super::reconfigure::Reconfiguration;
+use super::revocations::{list_lost_tokens, list_missing_revocations, list_removed_hubs};
 use super::status::ClusterStatus;
 
 /// The file in the cluster's directory with the last `min_epoch` that a command there has chosen.
@@ -39,9 +41,60 @@ pub(super) fn bootstrap_group(path: &Path, context: &CommandContext) -> ApiResul
         );
         return Err(ApiError::new(ErrorCode::InvalidState, message));
     } else {
-        context.print_notice("The cluster has voters already, so nothing was changed");
+        repeat_revocations(&cluster, &ClusterView::fetch(&cluster)?.membership, context)?;
+        context.print_notice("The cluster has voters already, so they were not changed");
     }
-    wait_until_stable(&cluster, context)
+    let status = wait_until_stable(&cluster, context)?;
+    repeat_removals(cluster, status, context)
+}
+
+/// Signs the recorded revocations that `membership` lacks.
+pub(super) fn repeat_revocations(
+    cluster: &ClusterDirectory,
+    membership: &Membership,
+    context: &CommandContext,
+) -> ApiResult<()> {
+    let changes = list_missing_revocations(cluster, membership)?;
+    if !changes.is_empty() {
+        publish_changes(
+            cluster,
+            &cluster.list_members(membership),
+            &changes,
+            context,
+        )?;
+    }
+    Ok(())
+}
+
+/// Removes the hubs again that a restore has made members, which needs a group. Returns `status` if there are none.
+fn repeat_removals(
+    cluster: ClusterDirectory,
+    mut status: ClusterStatus,
+    context: &CommandContext,
+) -> ApiResult<ClusterStatus> {
+    let mut names = list_removed_hubs(&cluster)?;
+    if !names.is_empty() {
+        let membership = ClusterView::fetch(&cluster)?.membership;
+        names.retain(|name| membership.is_member(name) || membership.is_draining(name));
+    }
+    let path = cluster.path.clone();
+    // Each removal takes the directory's lock.
+    drop(cluster);
+    for name in names {
+        context.print_notice(&format!(
+            "Repeating the removal of {name}, which the hubs have lost"
+        ));
+        let removal = Reconfiguration {
+            removed_name: Some(name.clone()),
+            ..Reconfiguration::default()
+        };
+        status = removal.apply(&path, context).map_err(|error| {
+            error.with_context(format!(
+                "the hubs have voters, but the removed hub {name} is still a member"
+            ))
+        })?;
+    }
+    Ok(status)
 }
 
 /// The same for `weir cluster up`, which has started `local_hubs`. That also restarts a cluster, so it does not
@@ -55,13 +108,7 @@ pub(super) fn bootstrap_local_group(
     if has_group(&status) {
         return Ok(());
     }
-    if find_known_epoch(&status) > 0
-        && status.hubs.iter().all(|hub| {
-            hub.consensus
-                .as_ref()
-                .is_some_and(|group| group.newest_record.is_empty())
-        })
-    {
+    if find_known_epoch(&status) > 0 && are_all_hubs_empty(&status) {
         let message = "the hubs' position files show that the cluster has run, and every data directory is empty";
         return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
             "run `weir cluster down` and `weir backup restore`; to go on with an empty repository, run `weir cluster bootstrap`",
@@ -80,13 +127,16 @@ pub(super) fn rebuild_group(
     let view = ClusterView::fetch(&cluster)?;
     let status = ClusterStatus::collect(&cluster)?;
     if !force && has_group(&status) && has_majority(&cluster, context)? {
+        repeat_revocations(&cluster, &view.membership, context)?;
         context.print_notice("The voters have a leader, so nothing was rebuilt");
-        return ClusterStatus::collect(&cluster);
+        let status = ClusterStatus::collect(&cluster)?;
+        return repeat_removals(cluster, status, context);
     }
     check_every_hub_answers(&cluster, &view, &status)?;
     let min_epoch = allocate_rebuild_epoch(&cluster, &view.membership, &status)?;
     publish_start(&cluster, &view, &status, min_epoch, context)?;
-    wait_until_stable(&cluster, context)
+    let status = wait_until_stable(&cluster, context)?;
+    repeat_removals(cluster, status, context)
 }
 
 /// Returns a `min_epoch` that replaces every group in `status`, and any that `membership` has requested.
@@ -123,6 +173,11 @@ fn wait_for_reports(
 
 fn has_group(status: &ClusterStatus) -> bool {
     status.list_groups().any(|group| group.epoch > 0)
+}
+
+fn are_all_hubs_empty(status: &ClusterStatus) -> bool {
+    let mut groups = status.hubs.iter().map(|hub| hub.consensus.as_ref());
+    groups.all(|group| group.is_some_and(|group| group.newest_record.is_empty()))
 }
 
 /// Returns the highest epoch of any hub's log, store or position file.
@@ -189,6 +244,23 @@ fn publish_start(
     }
     // The hubs apply one push at once, so they never serve without these.
     changes.extend(list_missing_revocations(cluster, &view.membership)?);
+    // Empty hubs may yet be restored, and the backup's tokens are then still in use.
+    if !are_all_hubs_empty(status) {
+        for (hash, _) in list_lost_tokens(cluster, &view.membership)? {
+            if !view.membership.is_revoked(hash) {
+                changes.push(AdminChange::RevokeToken { hash });
+            }
+        }
+    }
+    // Hubs that do not list a member would form a group without its data.
+    for hub in view.membership.list_hubs() {
+        if !view.is_member_everywhere(&hub.name) {
+            changes.push(AdminChange::AddHub {
+                hub,
+                generation: ADDED_GENERATION,
+            });
+        }
+    }
     let members = cluster.list_members(&view.membership);
     publish_changes(cluster, &members, &changes, context).map(drop)
 }

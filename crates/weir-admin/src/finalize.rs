@@ -6,8 +6,10 @@ use weir_console::context::CommandContext;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::{AdminChange, HubAddress, Release};
 
+use super::bootstrap::repeat_revocations;
 use super::directory::ClusterDirectory;
 use super::membership::{ClusterView, publish_changes};
+use super::revocations::record_membership;
 use super::status::ClusterStatus;
 
 /// The record that finalizes a cluster at this release.
@@ -29,7 +31,13 @@ pub(super) fn finalize_cluster(path: &Path, context: &CommandContext) -> ApiResu
         let hubs: Vec<HubAddress> = members.iter().cloned().chain(draining_hubs).collect();
         check_releases(&ClusterStatus::collect_from(&cluster, &hubs)?)?;
     }
+    repeat_revocations(&cluster, &membership, context)?;
     publish_changes(&cluster, &members, &[FINALIZE_CHANGE], context)?;
+    if let Err(error) = record_membership(&cluster, &membership) {
+        context.print_notice(&format!(
+            "The directory has no record of the earlier tokens and removals: {error}"
+        ));
+    }
     ClusterStatus::collect(&cluster)
 }
 

@@ -28,6 +28,8 @@ pub(crate) struct ClusterView {
     pub states: BTreeMap<String, NodeState>,
     /// The hubs that may hold changes which `membership` lacks: those that did not answer, or are recovering.
     absent_names: BTreeSet<String>,
+    /// For each hub, how many of those that answered list it as a member.
+    listing_counts: BTreeMap<String, usize>,
 }
 
 impl ClusterView {
@@ -45,6 +47,9 @@ impl ClusterView {
                 match result {
                     Ok((membership, state)) => {
                         view.membership.merge(&membership);
+                        for member in membership.list_hubs() {
+                            *view.listing_counts.entry(member.name).or_default() += 1;
+                        }
                         view.states.insert(hub.name.clone(), state);
                     }
                     Err(error) => errors.push(error),
@@ -68,6 +73,11 @@ impl ClusterView {
             .with_hint("run `weir cluster status`, and start the hubs")),
             _ => Ok(view),
         }
+    }
+
+    /// Whether each hub that answered lists the hub `name` as a member.
+    pub(crate) fn is_member_everywhere(&self, name: &str) -> bool {
+        self.listing_counts.get(name) == Some(&self.states.len())
     }
 
     /// Fails, retryably, unless `membership` has every acknowledged change. Two hubs hold each, so one may be absent.

@@ -8,7 +8,7 @@ use weir_sync::{AdminChange, HubAddress, NodeState, Removal};
 use super::membership::{ClusterView, apply_changes};
 
 /// Above generation 0, which is that of a configuration file.
-const ADDED_GENERATION: u64 = 1;
+pub(super) const ADDED_GENERATION: u64 = 1;
 
 /// A change of hubs, with the state of the cluster before it.
 pub(super) struct Planner<'a> {

@@ -22,7 +22,9 @@ use super::membership::{ClusterView, publish_changes};
 use super::process::find_free_addresses;
 use super::reconfiguration_plan::{Plan, Planner, make_removal};
 use super::removal_lock::RemovalLock;
-use super::revocations::{list_lost_hubs, list_missing_revocations, record_lost_hub};
+use super::revocations::{
+    list_lost_hubs, list_missing_revocations, record_lost_hub, record_removed_hub,
+};
 use super::status::ClusterStatus;
 
 /// A hub to add. Without an address it gets a free loopback port, and is started.
@@ -323,6 +325,9 @@ impl Reconfiguration {
                 .iter()
                 .map(|name| make_removal(name, Removal::Revoked)),
         );
+        for name in &names {
+            record_removed_hub(cluster, name)?;
+        }
         publish_changes(cluster, &plan.members, &changes, context).map(drop)
     }
 

@@ -26,7 +26,7 @@ use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_fil
 use super::membership::{
     ClusterView, connect_as_admin, has_stored_changes, list_hubs_without_changes, publish_changes,
 };
-use super::revocations::record_revoked_token;
+use super::revocations::{list_lost_tokens, record_created_token, record_revoked_token};
 use super::status::map_hubs;
 use super::token_issue::{IssueArguments, issue_token};
 
@@ -252,7 +252,7 @@ fn create_token(arguments: CreateArguments, context: &CommandContext) -> ApiResu
     let revocations = discarded_hashes
         .iter()
         .map(|&hash| AdminChange::RevokeToken { hash });
-    let changes = Vec::from_iter(revocations.chain([AdminChange::AddToken(token)]));
+    let changes = Vec::from_iter(revocations.chain([AdminChange::AddToken(token.clone())]));
     let pending_hubs = publish_changes(&cluster, &hubs, &changes, context).map_err(|error| {
         let _ = output_path.as_ref().map(std::fs::remove_file);
         match std::fs::write(&marker_path, "") {
@@ -262,6 +262,11 @@ fn create_token(arguments: CreateArguments, context: &CommandContext) -> ApiResu
         ),
         }
     })?;
+    if let Err(error) = record_created_token(&cluster, &token) {
+        context.print_notice(&format!(
+            "If the hubs lose this token, a restore can make it valid again: {error}"
+        ));
+    }
     for hash in discarded_hashes {
         let _ = std::fs::remove_file(get_marker_path(hash));
     }
@@ -313,27 +318,37 @@ fn list_tokens(path: &Path, context: &CommandContext) -> ApiResult<()> {
     })
 }
 
-/// Returns the changes that revoke every token named `name`, each with the hash that it revokes.
-fn list_revocations(name: &str, membership: &Membership) -> ApiResult<Vec<(Id, AdminChange)>> {
+/// Returns the changes that revoke every token named `name`, each with the hash that it revokes. A restore could bring
+/// back the `lost_tokens`.
+fn list_revocations(
+    name: &str,
+    membership: &Membership,
+    lost_tokens: &[(Id, String)],
+) -> ApiResult<Vec<(Id, AdminChange)>> {
+    let issued_name = name.split_once(ISSUER_SEPARATOR);
+    let created_name = issued_name.map_or(name, |(issuer_name, _)| issuer_name);
     let tokens = membership.list_tokens().map(|(token, _)| token);
-    let Some((issuer_name, own_name)) = name.split_once(ISSUER_SEPARATOR) else {
-        let hashes = tokens
-            .filter(|token| token.name == name)
-            .map(|token| token.hash);
+    let hashes = tokens
+        .filter(|token| {
+            token.name == created_name && (issued_name.is_none() || token.issuer_key.is_some())
+        })
+        .map(|token| token.hash);
+    let lost_tokens = lost_tokens.iter().filter(|(_, name)| name == created_name);
+    let hashes = hashes.chain(lost_tokens.map(|&(hash, _)| hash));
+    let Some((_, own_name)) = issued_name else {
         return Ok(hashes
             .map(|hash| (hash, AdminChange::RevokeToken { hash }))
             .collect());
     };
     validate_issued_name(own_name)?;
-    let issuers = tokens.filter(|token| token.name == issuer_name && token.issuer_key.is_some());
-    let build_revocation = |issuer: &Token| {
+    let build_revocation = |issuer_hash| {
         let change = AdminChange::RevokeIssuedName {
-            issuer_hash: issuer.hash,
+            issuer_hash,
             name: name.to_owned(),
         };
-        (hash_issued_name(issuer.hash, name), change)
+        (hash_issued_name(issuer_hash, name), change)
     };
-    Ok(issuers.map(build_revocation).collect())
+    Ok(hashes.map(build_revocation).collect())
 }
 
 fn revoke_token(name: &str, path: &Path, context: &CommandContext) -> ApiResult<()> {
@@ -345,9 +360,11 @@ fn revoke_token(name: &str, path: &Path, context: &CommandContext) -> ApiResult<
     // It takes no lock, which a replacement of a hub can hold for hours.
     let cluster = ClusterDirectory::open(path)?;
     let view = ClusterView::fetch(&cluster)?;
-    let (hashes, changes): (Vec<_>, Vec<_>) = list_revocations(name, &view.membership)?
-        .into_iter()
-        .unzip();
+    let lost_tokens = list_lost_tokens(&cluster, &view.membership)?;
+    let (hashes, changes): (Vec<_>, Vec<_>) =
+        list_revocations(name, &view.membership, &lost_tokens)?
+            .into_iter()
+            .unzip();
     if changes.is_empty() {
         view.check_complete()?;
         let message = match name.split_once(ISSUER_SEPARATOR) {

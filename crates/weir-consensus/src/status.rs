@@ -1,5 +1,7 @@
 //! A hub's part in the consensus group, for operators.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// What a hub does in the consensus group.
@@ -69,9 +71,21 @@ pub struct ConsensusStatus {
     /// The epoch and index of the newest branch record in the hub's store. It is a list in JSON, whose last item counts.
     #[serde(default, rename = "lineage")]
     pub newest_record: Vec<(u64, u64)>,
+    /// The branches and ledgers whose newest stored record the hub does not show yet.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unshown_records: BTreeMap<String, RecordPositions>,
     /// The epoch below which the last `weir cluster bootstrap` or `rebuild` has given up every group, or 0.
     #[serde(default)]
     pub min_epoch: u64,
     /// Why the last flush of the log failed, until one succeeds.
     pub flush_error: Option<String>,
+}
+
+/// The epoch and index of a branch's newest record in each stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordPositions {
+    /// The record that the hub has stored.
+    pub stored: (u64, u64),
+    /// The record that it shows, or zeros.
+    pub shown: (u64, u64),
 }

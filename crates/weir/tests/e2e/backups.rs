@@ -218,6 +218,8 @@ fn removal_that_came_after_the_backup_is_repeated_after_the_restore() {
             .run_cluster_command(&["remove-hub", name])
             .expect_success();
     }
+    // Another copy of the directory has no record of the removals.
+    fs::remove_dir_all(cluster.get_directory().join("removed-hubs")).unwrap();
     restore_cluster(&cluster);
     let remove_hub =
         |arguments: &[&str]| cluster.run_cluster_command(&[&["remove-hub"], arguments].concat());

@@ -40,6 +40,7 @@ mod recovery;
 mod relay;
 mod removals;
 mod replaced_hubs;
+mod restores;
 mod retries;
 mod review;
 mod sandboxes;

@@ -385,6 +385,7 @@ impl Branches {
         let TipPosition { epoch, index } = find_newest_position(&self.records.list_stored());
         ConsensusStatus {
             newest_record: Vec::from_iter((epoch > 0).then_some((epoch, index))),
+            unshown_records: self.records.list_unshown(),
             min_epoch: self.min_epoch,
             ..self.consensus.get_status()
         }

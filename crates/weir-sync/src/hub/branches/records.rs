@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use weir_consensus::RecordPositions;
 use weir_protocol::{BranchRecord, TipPosition};
 use weir_store::StoreError;
 
@@ -52,6 +53,24 @@ impl StoredBranchRecords {
         records.sort_by(|a, b| a.branch.cmp(&b.branch).then(b.position.cmp(&a.position)));
         records.dedup_by(|a, b| a.branch == b.branch);
         records
+    }
+
+    /// Returns the positions of each branch whose newest stored record is not shown.
+    pub(super) fn list_unshown(&self) -> BTreeMap<String, RecordPositions> {
+        let convert = |record: &BranchRecord| (record.position.epoch, record.position.index);
+        let mut records = self.stored.list_durable();
+        records.retain(|record| !self.shown.includes(record));
+        let describe = |record: BranchRecord| {
+            let positions = RecordPositions {
+                stored: convert(&record),
+                shown: self
+                    .shown
+                    .get_durable(&record.branch)
+                    .map_or((0, 0), convert),
+            };
+            (record.branch, positions)
+        };
+        records.into_iter().map(describe).collect()
     }
 
     /// As [`TipTable::set_epoch`]. Every hub derives the same records from the group's, so they need no second copy.

@@ -358,7 +358,7 @@ impl Recovery {
         replica: &mut Replica,
         peers: &Peers,
         are_ready: bool,
-        is_group_started: impl FnOnce(&Replica) -> bool,
+        is_group_started: impl Fn(&Replica) -> bool,
     ) -> bool {
         if self.first_catch_up_time.is_none()
             && self
@@ -368,10 +368,13 @@ impl Recovery {
         {
             self.first_catch_up_time = Some(replica.now);
         }
-        // A peer sends its revocations before its state.
+        // A peer sends its revocations before its state. Restored hubs get the later ones only with the start of a group,
+        // and a new cluster has none.
+        let is_new_cluster = || replica.shared.get_membership().get_min_epoch() == 0;
         if replica.shared.may_lack_revocations()
             && (peers.values().any(Peer::can_confirm)
-                || peers.values().all(|peer| peer.state.is_some())
+                || (peers.values().all(|peer| peer.state.is_some())
+                    && (is_new_cluster() || is_group_started(replica)))
                 || self.phase == Phase::Complete)
         {
             replica.shared.set_may_lack_revocations(false);
