@@ -15,7 +15,7 @@ use weir_format::{Id, Record};
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
     Identity, Leaf, Request, Response, SharedState, Status, Token, Tuning, find_refused_manifest,
-    load_membership,
+    list_written_identities, load_membership,
 };
 
 use crate::config::ClientConfig;
@@ -145,11 +145,19 @@ impl LeafHandle {
         };
         let options = build_options(directory, &config, connectivity, tuning);
         config.hubs = load_membership(writer.store(), &config.hubs).list_hubs();
+        let written_identities = list_written_identities(writer.store());
         let mut machine = Leaf::new(Duration::ZERO, options, writer)?;
         let mut bindings = BTreeMap::new();
         for (identity, token) in read_tokens(directory)? {
             machine.restore_identity(identity, token.clone());
             bindings.insert(identity, Binding::new(identity, token));
+        }
+        // The writes of a token whose file is lost stay withheld and counted.
+        for identity in written_identities {
+            if !bindings.contains_key(&identity) && machine.restore_identity_without_token(identity)
+            {
+                bindings.insert(identity, Binding::new(identity, String::new()));
+            }
         }
         if let Connectivity::Backup { epoch } = connectivity {
             if epoch > 0 {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_format::Id;
 use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, DeferredLandingMessage};
-use weir_store::{Store, VerifiedRecords};
+use weir_store::{ScopeRecord, Store, VerifiedRecords};
 
 use crate::{HubAddress, Identity, Inbound, Job, JobOutput, SharedState, Status, SyncError};
 
@@ -201,7 +201,15 @@ pub enum Request {
     },
     /// Leaf: records the acknowledged commits of the store that this one replaces. After its next start, it pushes
     /// those that it shows again if the hubs lose them. Replies [`Response::Done`] once that is durable.
-    InheritCommits { ids: Vec<Id> },
+    InheritCommits {
+        ids: Vec<Id>,
+        sandbox_commits: Vec<crate::SandboxCommit>,
+    },
+    /// Offline scoped leaf: stores `record` about a manifest of [`Request::InheritContents`], before that. Replies
+    /// [`Response::Done`] at once.
+    InheritScopeRecord { record: ScopeRecord },
+    /// Leaf: replies [`Response::Commits`] with those of `ids` that its hub does not show.
+    FindAbsentManifests { ids: Vec<Id> },
     /// Offline leaf: shows the tags that an earlier process stored after [`crate::Leaf::hide_new_tags`]. Replies
     /// [`Response::Done`] once that is durable.
     ShowHiddenTags,

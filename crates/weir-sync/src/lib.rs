@@ -31,7 +31,8 @@ pub use identity::{Identity, IdentityStatus};
 pub use inbound::{Inbound, ParsedFrame};
 pub use job::{Job, JobKind, JobOutput};
 pub use leaf::{
-    EpochBoundary, Leaf, list_inherited_commits, list_unresolvable_commits, load_membership,
+    EpochBoundary, Leaf, SandboxCommit, list_inherited_commits, list_sandbox_commits,
+    list_unresolvable_commits, list_written_identities, load_membership,
 };
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use scope_metadata::read_scope_rules;

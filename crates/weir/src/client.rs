@@ -10,7 +10,9 @@ use weir_console::spool::SpoolGuard;
 use weir_history::History;
 use weir_lib::location::{LeafLock, Location};
 use weir_lib::operations::git::{LeafStore, use_session_store};
-use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneCause, RecloneResult, StagedStore};
+use weir_lib::operations::reclone::{
+    RECLONE_OPERATION, RecloneRequest, RecloneResult, StagedStore,
+};
 use weir_lib::operations::{
     Access, Operation, OperationRecord, find_missing_tree_manifest, run_operation,
 };
@@ -114,15 +116,17 @@ impl<'a> LeafClient<'a> {
     }
 
     /// Replaces the leaf's store. It must be the command's only operation.
-    pub(crate) fn reclone_leaf(&self) -> ApiResult<RecloneResult> {
+    pub(crate) fn reclone_leaf(&self, parameters: RecloneRequest) -> ApiResult<RecloneResult> {
         let mut daemon = self.daemon.borrow_mut();
-        let request = daemon.build_request(RECLONE_OPERATION);
+        let mut request = daemon.build_request(RECLONE_OPERATION);
+        request.parameters =
+            Some(serde_json::value::to_raw_value(&parameters).expect("the parameters serialize"));
         let lock = match daemon.send_or_lock(&request, &[])? {
             Dispatch::Finished(result) => return Ok(result),
             Dispatch::Locked(lock) => lock,
         };
         let leaf = Leaf::open(&lock, Connectivity::Client, &self.context)?;
-        let staged = StagedStore::download(&leaf, RecloneCause::Command, &self.context);
+        let staged = StagedStore::download(&leaf, parameters.get_cause(), &self.context);
         let retired = staged.and_then(|staged| staged.install(&leaf));
         leaf.close();
         retired?.delete()

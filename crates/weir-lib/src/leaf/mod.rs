@@ -11,6 +11,7 @@ mod git_sync;
 mod git_update;
 mod link_location;
 mod recent_manifests;
+pub(crate) mod sandbox_writes;
 mod sandboxes;
 mod session;
 mod sink;
@@ -151,7 +152,8 @@ impl Leaf {
         if previous.is_none() {
             trees.resume_services()?;
         }
-        let queries = LocalQueries::new(node.store().clone(), history, node.shared().clone());
+        let queries = LocalQueries::new(node.store().clone(), history, node.shared().clone())
+            .with_identity(Identity::LEAF);
         let leaf = Leaf {
             git_packs: Arc::new(GitPacks::open(&directory, &queries, connectivity)),
             git_directories: GitDirectories::default(),
@@ -188,7 +190,7 @@ impl Leaf {
             git_directories: GitDirectories::default(),
             git_packs: self.git_packs.clone(),
             sandboxes: SandboxedTrees::default(),
-            queries: self.queries.clone(),
+            queries: self.queries.clone().with_identity(node.get_identity()),
             catalog: StoreCatalog(node.store().clone()),
             node,
             write_access: self.write_access.clone(),

@@ -26,7 +26,7 @@ use weir_os::files::{
     allow_absence, create_directory, remove_untrusted_directory, replace_file, sync_directory,
 };
 use weir_os::threads::map_on_threads;
-use weir_sync::{Request, Response};
+use weir_sync::Identity;
 use weir_worktree::begin_sandbox_deletion;
 use weir_worktree::mount::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_served, is_tree_attached,
@@ -35,8 +35,9 @@ use weir_worktree::mount::{
 
 use super::Leaf;
 use super::git_packs::SHARED_PACK_DIRECTORY;
+use super::sandbox_writes::list_unacknowledged_commits;
 use crate::background::start_mount_server;
-use crate::{ApiError, ApiResult, DEFAULT_TIMEOUT, ErrorCode, LocalPath, PathContext};
+use crate::{ApiError, ApiResult, ErrorCode, LocalPath, PathContext};
 
 const SANDBOX_DIRECTORY: &str = "sandboxes";
 const RECORD_EXTENSION: &str = "json";
@@ -157,11 +158,7 @@ impl SandboxedTree {
 
     /// Returns the tree's durable commits that the hubs have not acknowledged.
     pub(crate) fn list_unpushed_commits(&self) -> ApiResult<Vec<Id>> {
-        let mut request = (self.get_node()).begin_request(Request::ListUnacknowledgedCommits);
-        match request.wait(DEFAULT_TIMEOUT)? {
-            Response::Commits(ids) => Ok(ids),
-            response => unreachable!("a request for commits was answered with {response:?}"),
-        }
+        list_unacknowledged_commits(self.get_node())
     }
 
     /// Whether its removal has begun.
@@ -302,6 +299,8 @@ pub struct SandboxedTrees {
     incomplete_trees: Mutex<Vec<Arc<SandboxedTree>>>,
     /// The identities of removed trees. Each is kept until its outbox is empty.
     retired_identities: Mutex<Vec<LeafHandle>>,
+    /// How many commits the last push found on no hub and in no outbox.
+    pub(super) lost_commit_count: AtomicU64,
 }
 
 impl SandboxedTrees {
@@ -368,6 +367,15 @@ impl SandboxedTrees {
     pub(crate) fn find(&self, directory: &Path) -> Option<Arc<SandboxedTree>> {
         let trees = self.trees.read();
         (trees.values().find(|tree| tree.directory == directory)).cloned()
+    }
+
+    /// Returns the tree that writes as `identity`, unless it has been removed.
+    pub(crate) fn find_by_identity(&self, identity: Identity) -> Option<Arc<SandboxedTree>> {
+        let trees = self.trees.read();
+        (trees
+            .values()
+            .find(|tree| tree.get_node().get_identity() == identity))
+        .cloned()
     }
 
     /// Creates a tree for the empty `directory` with `token`. It is listed once `populate` has succeeded.
@@ -443,7 +451,8 @@ impl SandboxedTrees {
         Ok(())
     }
 
-    fn retire_identity(&self, node: LeafHandle) {
+    /// Deletes the identity of `node`, which has no tree, once its outbox is empty.
+    pub(super) fn retire_identity(&self, node: LeafHandle) {
         let status = node.get_identity_status().unwrap_or_default();
         if status.unacknowledged_count > 0 || node.remove_identity().is_err() {
             self.retired_identities.lock().push(node);

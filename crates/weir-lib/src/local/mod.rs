@@ -12,6 +12,7 @@ mod tags;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod withheld;
 
 use std::io::Write;
 
@@ -42,6 +43,8 @@ pub struct LocalQueries {
     store: Store,
     history: History,
     shared_state: SharedState,
+    /// That of a leaf's tree, for which other trees' unpushed manifests close no head.
+    identity: Option<weir_sync::Identity>,
     suspended_logs: std::sync::Arc<log::SuspendedLogs>,
     landed_commits: std::sync::Arc<tasks::LandedCommitCache>,
     changed_paths: std::sync::Arc<weir_history::ChangedPathCache>,
@@ -54,6 +57,7 @@ impl LocalQueries {
             store,
             history,
             shared_state,
+            identity: None,
             suspended_logs: Default::default(),
             landed_commits: Default::default(),
             changed_paths: Default::default(),
@@ -157,7 +161,10 @@ impl Queries for LocalQueries {
         if query.long || query.path.is_some() {
             return self.read_tasks_page(query, cursor, limit);
         }
-        heads::read_heads_page(&self.store, query, cursor, limit)
+        self.undo_withheld_closes(
+            query,
+            heads::read_heads_page(&self.store, query, cursor, limit)?,
+        )
     }
 
     fn list_files(&self, manifest_id: Id, page: &PageRequest) -> ApiResult<FilesPage> {

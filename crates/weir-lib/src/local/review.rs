@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::limits::{MAX_JSON_CONTENT_BYTES, MAX_TEXT_LINE_COUNT, MAX_TEXT_MERGE_BYTES};
 use weir_format::{FormatError, Id, escape_path};
 use weir_store::HeadQuery;
-use weir_sync::{is_abandoned, select_landed_manifests};
+use weir_sync::select_landed_manifests;
 
 use super::{LocalQueries, RECORD_BYTES};
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -63,7 +63,7 @@ impl LocalQueries {
             && !select_landed_manifests(&self.store, tip, &[&info])?.is_empty()
         {
             Ok(LandingStatus::Landed)
-        } else if is_abandoned(&self.store, source, tip)?
+        } else if self.is_abandoned(source, branch, tip)?
             || self.is_in_closed_landing(source, branch)?
         {
             Ok(LandingStatus::Closed)
@@ -113,7 +113,7 @@ impl LocalQueries {
                 {
                     ids.extend(ancestor.parents);
                 } else if !select_landed_manifests(store, id, &[&info])?.is_empty() {
-                    return Ok(true);
+                    return Ok(!self.is_in_reopened_head(source, branch)?);
                 }
             }
         }

@@ -122,12 +122,10 @@ impl LocalQueries {
             open_only: true,
             after: None,
         };
-        Ok(self
-            .store
-            .list_heads(query, usize::MAX)?
-            .iter()
-            .map(|head| head.id)
-            .collect())
+        let mut heads = self.store.list_heads(query, usize::MAX)?;
+        heads.extend(self.list_reopened_heads(Some(branch))?);
+        heads.sort_by_key(|head| std::cmp::Reverse((head.time_microseconds, head.id)));
+        Ok(heads.iter().map(|head| head.id).collect())
     }
 
     /// Returns the closed head that is `id`, or that closes it and for which `is_withheld` is false.

@@ -8,7 +8,7 @@ use weir_protocol::{BranchRecord, BranchRequest, Companion, PASSED_SUFFIX};
 
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::history::fetch::find_or_fetch_merge_bases;
-use crate::history::published_heads::replace_withheld_head;
+use crate::history::published_heads::{list_published_heads, replace_withheld_head};
 use crate::history::revision::{CURRENT_REVISION, split_ancestor_suffix};
 use crate::local::{is_qualified_tag, strip_branch_prefix};
 use crate::text::{escape_text, format_count};
@@ -323,7 +323,11 @@ fn check_branch_is_free(
     }
     check_branch_name(branch, session)?;
     check_branch_has_no_tip(branch, session, context)?;
-    let heads = leaf.queries.list_open_heads(branch)?;
+    let mut heads = leaf.queries.list_open_heads(branch)?;
+    // The hubs may refuse another tree's commit for good.
+    if heads.iter().any(|&id| leaf.is_withheld(id)) {
+        heads = list_published_heads(branch, session, context)?;
+    }
     if heads.is_empty() || leaf.is_protected(branch, context)? {
         return Ok(());
     }

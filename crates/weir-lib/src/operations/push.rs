@@ -7,7 +7,8 @@ use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 use super::branch::has_name_collision;
 use super::continuation::run_resumably;
 use super::imported_tags::create_queued_tags;
-use super::{Access, Operation};
+use super::worktree::read_token_file;
+use super::{Access, Operation, build_usage_error};
 use crate::leaf::WithoutMajority;
 use crate::text::{escape_text, format_count};
 use crate::tree_state::landing_log::{log_landing, queue_lost_landings};
@@ -17,13 +18,20 @@ use crate::tree_state::saved::{Durability, FirstLanding, LandingMessage};
 use crate::tree_state::unlanded::{
     CommitStatus, UnlandedCommit, forget_commit, list_imports, list_landing_candidates,
 };
-use crate::{ApiResult, Context, Session};
+use crate::{ApiError, ApiResult, Context, ErrorCode, Leaf, LocalPath, Session};
 
 /// Waits until every local commit is acknowledged by two hubs. Then lands the commits that this working
 /// tree, or an import on this leaf, made on protected branches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct PushRequest {}
+pub struct PushRequest {
+    /// The caller's file with a token for the writes of removed sandboxes that their own tokens cannot send.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_file: Option<LocalPath>,
+    /// The ids or prefixes of the commits for which that token is, or else it is for all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub commits: Vec<String>,
+}
 
 /// The result of a [`PushRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,12 +80,17 @@ impl Operation for PushRequest {
         Access::Network
     }
 
+    fn list_input_paths(&self) -> &[LocalPath] {
+        self.token_file.as_slice()
+    }
+
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
+        self.assign_token(session.leaf, context)?;
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
         let mut progress = PushProgress::default();
         run_resumably(session, context, move |session, context| {
             let was_dropped = push_dropped_commit(session, context)?;
-            let result = push_and_land(PushScope::Tree, &mut progress, session, context)?;
+            let mut result = push_and_land(PushScope::Tree, &mut progress, session, context)?;
             check_commit_is_stored(session, context)?;
             // Another tree's push may have got the report meanwhile.
             if !was_dropped {
@@ -85,6 +98,17 @@ impl Operation for PushRequest {
             }
             for record in &records {
                 record.remove_attempt()?;
+            }
+            let add_result = |error: ApiError| error.with_detail("pushed", &result);
+            let sandbox_push = session
+                .leaf
+                .push_sandbox_writes(context)
+                .map_err(add_result)?;
+            sandbox_push
+                .require_success(session.leaf)
+                .map_err(add_result)?;
+            if result.acknowledged_by.is_empty() {
+                result.acknowledged_by = sandbox_push.acknowledged_by;
             }
             session
                 .require_no_private_changes(context)
@@ -94,6 +118,30 @@ impl Operation for PushRequest {
                 })?;
             Ok(result)
         })
+    }
+}
+
+impl PushRequest {
+    /// Gives the token of `token_file`, if there is one, to the writes of removed sandboxes.
+    fn assign_token(&self, leaf: &Leaf, context: &Context) -> ApiResult<()> {
+        let token_path = match &self.token_file {
+            Some(path) => path,
+            None if self.commits.is_empty() => return Ok(()),
+            None => return Err(build_usage_error("a commit's id needs `--token-file`")),
+        };
+        if leaf.is_sandboxed() {
+            let message = "a sandbox pushes only its own writes, under its own token";
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        // As for `worktree set-token`, the caller shows that it may write the leaf.
+        context.get_caller().check_new_directory(&leaf.directory)?;
+        let secret = read_token_file(token_path, context)?;
+        let ids = self
+            .commits
+            .iter()
+            .map(|text| leaf.queries.resolve_id(text));
+        let ids = ids.collect::<ApiResult<_>>()?;
+        (leaf.push_sandbox_writes(context)?).assign_token(&secret, &ids, leaf)
     }
 }
 

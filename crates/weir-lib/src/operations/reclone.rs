@@ -41,6 +41,26 @@ pub const RECLONE_OPERATION: &str = "reclone";
 const STAGING_DIRECTORY: &str = "reclone";
 /// Its name from just before the exchange. Whichever store it holds after a crash is not needed.
 const RETIRED_DIRECTORY: &str = "reclone-retired";
+
+/// The parameters of [`RECLONE_OPERATION`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecloneRequest {
+    /// Whether to delete the writes of removed sandboxes that no hub has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_removed: bool,
+}
+
+impl RecloneRequest {
+    /// Returns the cause to pass to [`StagedStore::download`].
+    pub fn get_cause(self) -> RecloneCause {
+        match self.discard_removed {
+            true => RecloneCause::Discard,
+            false => RecloneCause::Command,
+        }
+    }
+}
+
 /// The result of a reclone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecloneResult {
@@ -60,6 +80,8 @@ pub struct RecloneResult {
 pub enum RecloneCause {
     /// `weir reclone`. The leaf's own commits are pushed first, and everything is downloaded.
     Command,
+    /// `weir reclone --discard-removed`. As `Command`, without the writes of removed sandboxes that no hub has.
+    Discard,
     /// `reclone_after`. Every outbox and the files are copied locally, and the recently used manifests are kept.
     Growth,
 }

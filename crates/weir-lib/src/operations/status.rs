@@ -44,7 +44,7 @@ pub struct StatusResult {
     /// The leaf's visible and deferred sets.
     #[serde(flatten)]
     pub summary: VisibleSummary,
-    /// The writes in the outbox.
+    /// The writes that are on no hub: in a sandbox its own, and elsewhere all of the leaf's.
     pub unacknowledged_count: u64,
     /// The artifacts that failed a hash check and await a good copy.
     pub damaged_count: u64,
@@ -182,7 +182,8 @@ impl Operation for StatusRequest {
             unlanded: list_unlanded_commits(None, session, context)?,
             repaired_file_count: session.get_repaired_file_count(),
             summary: VisibleSummary::from(&store_status),
-            unacknowledged_count: node.unacknowledged_count,
+            unacknowledged_count: node.unacknowledged_count
+                + session.leaf.count_unpushed_sandbox_writes(),
             damaged_count: store_status.damaged_count,
             scope: node.scope,
             connection: ConnectionStatus {

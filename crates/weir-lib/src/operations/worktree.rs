@@ -13,6 +13,7 @@ use weir_os::files::allow_absence;
 use weir_worktree::mount::{check_mounting_is_permitted, find_dead_mount, unmount_deleted_tree};
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed};
 
+pub(crate) use self::sandboxed::{check_token_verdict, read_token_file};
 pub use self::token_replacement::{SetWorktreeTokenRequest, SetWorktreeTokenResult};
 use super::branch::find_start_revision;
 use super::checkout::update_tree;

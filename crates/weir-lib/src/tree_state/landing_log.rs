@@ -3,11 +3,11 @@
 //!
 //! Each branch has a file with one line of JSON for each landing, oldest first. Within an epoch, `status` reads only the first.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,12 +17,13 @@ use weir_os::files::{allow_absence, create_directory, replace_file};
 use weir_protocol::LandingOutcome;
 use weir_sync::{read_branch_record, select_landed_manifests};
 
-use crate::history::hub_queries::ask_hubs;
+use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::operations::Operation;
 use crate::operations::pull::PullRequest;
+use crate::text::format_count;
 use crate::tree_state::saved::Durability;
 use crate::tree_state::unlanded::{CommitStatus, UnlandedCommit, build_hub_context};
-use crate::{ApiResult, Context, HubClient, LandingStatus, PathContext, Session};
+use crate::{ApiError, ApiResult, Context, ErrorCode, LandingStatus, PathContext, Session};
 
 /// The directory of the logs, in a tree's `.weir`.
 const LOG_DIRECTORY: &str = "landed";
@@ -51,6 +52,8 @@ struct OutdatedLog {
     epoch: u64,
     /// The commits of those entries that the branch is not known to contain, and that are not closed.
     lost_commits: Vec<UnlandedCommit>,
+    /// The entries whose commits a reclone has dropped, and that may have been lost, newest first.
+    dropped_entries: Vec<LogEntry>,
 }
 
 fn get_log_directory(session: &Session) -> PathBuf {
@@ -121,16 +124,17 @@ fn list_outdated_logs(session: &Session, context: &Context) -> ApiResult<Vec<Out
         let Some(tip) = record.get_tip().filter(|_| epoch > oldest.epoch) else {
             continue;
         };
-        let mut entries = Vec::new();
+        let (mut entries, mut dropped_entries) = (Vec::new(), Vec::new());
         for entry in iterate_entries(&path)? {
             let entry = entry?;
-            // A reclone may have dropped the commit.
-            if entry.epoch < epoch
-                && let Some(info) = store.get_manifest_info(entry.commit.id)?
-            {
-                entries.push((entry, info));
+            if entry.epoch < epoch {
+                match store.get_manifest_info(entry.commit.id)? {
+                    Some(info) => entries.push((entry, info)),
+                    None => dropped_entries.push(entry),
+                }
             }
         }
+        dropped_entries.reverse();
         let manifests = Vec::from_iter(entries.iter().map(|(_, info)| info));
         let landed_ids = HashSet::<Id>::from_iter(select_landed_manifests(store, tip, &manifests)?);
         let mut lost_commits = Vec::new();
@@ -148,12 +152,50 @@ fn list_outdated_logs(session: &Session, context: &Context) -> ApiResult<Vec<Out
             path,
             epoch,
             lost_commits,
+            dropped_entries,
         });
     }
     Ok(logs)
 }
 
+/// Returns the status of `commit` on a hub, or `None` if none that answers shows it.
+fn find_status_on_hubs(
+    commit: &UnlandedCommit,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<LandingStatus>> {
+    let has_answer = Cell::new(false);
+    let result = ask_hubs(session, context, HUB_TIMEOUT, |hub| {
+        (hub.get_landing_status(commit.id, &commit.branch)).inspect_err(|error| {
+            if matches!(error.code, ErrorCode::UnknownId | ErrorCode::NotVisible) {
+                has_answer.set(true);
+            }
+        })
+    });
+    match result {
+        Err(_) if has_answer.get() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 impl OutdatedLog {
+    /// Returns the dropped commits that the branch has lost, newest first, each with whether a hub shows it.
+    fn list_lost_dropped_commits(
+        &self,
+        session: &Session,
+        context: &Context,
+    ) -> ApiResult<Vec<(UnlandedCommit, bool)>> {
+        let mut commits = Vec::new();
+        for entry in &self.dropped_entries {
+            match find_status_on_hubs(&entry.commit, session, context)? {
+                Some(LandingStatus::Landed) if !entry.already_landed => break,
+                Some(LandingStatus::Landed | LandingStatus::Closed) => {}
+                status => commits.push((entry.commit.clone(), status.is_some())),
+            }
+        }
+        Ok(commits)
+    }
+
     /// Returns the lost commits, without those that land as the parent of another.
     fn list_sources(&self, session: &Session) -> ApiResult<Vec<UnlandedCommit>> {
         let mut parent_ids = HashSet::new();
@@ -176,19 +218,39 @@ pub(crate) fn list_lost_landings(
 ) -> ApiResult<Vec<UnlandedCommit>> {
     let mut commits = Vec::new();
     for log in list_outdated_logs(session, context)? {
+        // A query answers without a hub.
+        let dropped_commits = log
+            .list_lost_dropped_commits(session, context)
+            .unwrap_or_default();
+        commits.extend(dropped_commits.into_iter().rev().map(|(commit, _)| commit));
         commits.extend(log.list_sources(session)?);
     }
     Ok(commits)
 }
 
-/// Moves the commits of [`list_lost_landings`] from the logs to the pending ones, and returns them.
+/// Moves the commits of [`list_lost_landings`] from the logs to the pending ones, and returns them. Fails once for
+/// those that neither the leaf nor a hub has.
 pub(crate) fn queue_lost_landings(
     session: &Session,
     context: &Context,
 ) -> ApiResult<Vec<UnlandedCommit>> {
     pull_if_landing_is_lost(session, context)?;
+    let hub_context = build_hub_context(context);
+    let mut logs = list_outdated_logs(session, &hub_context)?;
+    let mut missing_ids = Vec::new();
+    if logs.iter().any(|log| !log.dropped_entries.is_empty()) {
+        for log in &logs {
+            for (commit, is_on_hub) in log.list_lost_dropped_commits(session, context)? {
+                match is_on_hub {
+                    true => session.leaf.wait_until_visible(commit.id, context)?,
+                    false => missing_ids.push(commit.id),
+                }
+            }
+        }
+        logs = list_outdated_logs(session, &hub_context)?;
+    }
     let mut commits = Vec::new();
-    for log in list_outdated_logs(session, &build_hub_context(context))? {
+    for log in logs {
         for commit in log.list_sources(session)? {
             session.update_saved_state(Durability::Synced, |state| {
                 state.insert_commit(CommitStatus::Pending, commit.clone());
@@ -196,7 +258,9 @@ pub(crate) fn queue_lost_landings(
             })?;
             commits.push(commit);
         }
-        let lost_ids = HashSet::<Id>::from_iter(log.lost_commits.iter().map(|commit| commit.id));
+        let mut lost_ids =
+            HashSet::<Id>::from_iter(log.lost_commits.iter().map(|commit| commit.id));
+        lost_ids.extend(&missing_ids);
         let _guard = WRITE_LOCK.lock();
         let mut content = Vec::new();
         for entry in iterate_entries(&log.path)? {
@@ -210,7 +274,16 @@ pub(crate) fn queue_lost_landings(
         replace_file(&log.path, &new_path, 0o600, |file| file.write_all(&content))
             .with_path(&log.path)?;
     }
-    Ok(commits)
+    let Some(newest_id) = missing_ids.first() else {
+        return Ok(commits);
+    };
+    let message = format!(
+        "the hubs have lost {} that this tree landed, the last of them {newest_id:.12}, and a reclone has dropped this leaf's copy",
+        format_count(missing_ids.len(), "commit")
+    );
+    Err(ApiError::new(ErrorCode::HistoryMissing, message)
+        .with_hint("this tree's files may have the last copy of the changes: save them, commit them again on the current tip, and run `weir push`")
+        .with_detail("lost", missing_ids))
 }
 
 /// Pulls if a hub's branch lacks the latest landing of a log. A leaf that has just connected may not know the epoch yet.
@@ -220,14 +293,14 @@ fn pull_if_landing_is_lost(session: &Session, context: &Context) -> ApiResult<()
         let Some(entry) = iterate_entries(&path)?.last() else {
             continue;
         };
-        let UnlandedCommit { id, branch } = entry?.commit;
-        let query = |hub: &HubClient| hub.get_landing_status(id, &branch);
-        if session.leaf.is_protected(&branch, context)?
-            && let Ok(LandingStatus::Unlanded) =
-                ask_hubs(session, &hub_context, Duration::ZERO, query)
+        let commit = entry?.commit;
+        let branch = &commit.branch;
+        if session.leaf.is_protected(branch, context)?
+            && let Ok(None | Some(LandingStatus::Unlanded)) =
+                find_status_on_hubs(&commit, session, &hub_context)
         {
             PullRequest {}.run(session, context)?;
-            session.leaf.fetch_branch(&branch, context)?;
+            session.leaf.fetch_branch(branch, context)?;
         }
     }
     Ok(())

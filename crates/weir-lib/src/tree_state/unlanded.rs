@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_node::Connectivity;
-use weir_sync::{NodeState, is_abandoned};
+use weir_sync::NodeState;
 
 use super::landing_log::list_lost_landings;
 use super::saved::{Durability, FirstLanding, SavedTreeState};
@@ -63,13 +63,13 @@ impl UnlandedCommit {
     /// Returns whether the commit is still a head beside the tip. Anyone may have landed or closed it.
     fn is_fork(&self, session: &Session) -> ApiResult<bool> {
         let queries = &session.leaf.queries;
-        Ok(queries.store().is_head(self.id)? && queries.find_tip(&self.branch)? != Some(self.id))
+        Ok(queries.is_published_head(self.id)? && queries.find_tip(&self.branch)? != Some(self.id))
     }
 
     fn is_abandoned(&self, session: &Session) -> ApiResult<bool> {
         let queries = &session.leaf.queries;
         Ok(
-            is_abandoned(queries.store(), self.id, queries.find_tip(&self.branch)?)?
+            queries.is_abandoned(self.id, &self.branch, queries.find_tip(&self.branch)?)?
                 || queries.is_in_closed_landing(self.id, &self.branch)?
                     && queries.get_landing_status(self.id, &self.branch)? != LandingStatus::Landed,
         )
@@ -78,8 +78,8 @@ impl UnlandedCommit {
     /// Returns whether the commit is not known to be landed or closed. A child retires it as a head, be that another
     /// fork or a deposed leader's proposal. A scoped leaf follows no closed heads, so it then asks a hub.
     fn is_pending(&self, session: &Session, context: &Context) -> ApiResult<bool> {
-        let store = session.leaf.queries.store();
-        if !store.is_visible(self.id)? || store.is_head(self.id)? {
+        let queries = &session.leaf.queries;
+        if !queries.store().is_visible(self.id)? || queries.is_published_head(self.id)? {
             return self.is_fork(session);
         }
         Ok(self.get_landing_status(session, context)? == LandingStatus::Unlanded)
@@ -163,9 +163,9 @@ impl SavedTreeState {
 
     /// Removes the provisional commits that are no heads any more, so that only the tree's open tasks take space.
     pub(crate) fn prune_provisional_commits(&mut self, session: &Session) -> ApiResult<()> {
-        let store = session.leaf.queries.store();
+        let queries = &session.leaf.queries;
         for UnlandedCommit { id, .. } in self.list_commits(CommitStatus::Provisional) {
-            if !store.is_head(id)? && store.is_visible(id)? {
+            if !queries.is_published_head(id)? && queries.store().is_visible(id)? {
                 self.remove_commit(id);
             }
         }

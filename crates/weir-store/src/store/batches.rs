@@ -109,6 +109,31 @@ impl Store {
         })
     }
 
+    /// Returns the outboxes that have a durable write.
+    pub fn list_outbox_origins(&self) -> Vec<Origin> {
+        let state = self.shared.state.read();
+        let origins = state
+            .checkpoint_state
+            .streams
+            .iter()
+            .map(|(origin, _)| origin);
+        Vec::from_iter(origins.filter(|&origin| !origin.is_replicated() && origin != Origin::LOCAL))
+    }
+
+    /// Returns the outbox, the [`Self::find_outbox_write`] and the id of each manifest of every outbox, sorted.
+    pub fn list_outbox_manifests(&self) -> Result<Vec<(Origin, u64, weir_format::Id)>, StoreError> {
+        let decode = |key: &[u8], value: &[u8]| {
+            let id = weir_format::Id(*key.first_chunk()?);
+            let origin = Origin(u64::from_be_bytes(*key.last_chunk()?));
+            (*ScopeKey::OutboxWrite { id, origin }.encode() == *key)
+                .then(|| (origin, decode_numbers::<1>(value)[0], id))
+        };
+        let mut manifests =
+            self.scan_table(Table::Scope, &[0]..&[u8::MAX; 33], usize::MAX, decode)?;
+        manifests.sort_unstable();
+        Ok(manifests)
+    }
+
     /// Returns where a durable or staged batch is in the log.
     pub fn get_batch_position(
         &self,

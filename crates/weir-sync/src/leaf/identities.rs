@@ -101,6 +101,20 @@ impl Identities {
         self.insert(replica, identity, token, outbox);
     }
 
+    /// Resumes an identity whose token is lost, and returns true, if it has unacknowledged writes.
+    pub(super) fn restore_without_token(
+        &mut self,
+        replica: &mut Replica,
+        identity: Identity,
+    ) -> bool {
+        let outbox = Outbox::load(replica, identity);
+        let has_writes = outbox.count_unacknowledged() > 0;
+        if has_writes {
+            self.insert(replica, identity, String::new(), outbox);
+        }
+        has_writes
+    }
+
     /// Gives `token` the lowest number whose outbox holds no write of an earlier token.
     pub(super) fn add(&mut self, replica: &mut Replica, token: String) -> Option<Identity> {
         let mut unused = (1..).map(Identity);
@@ -218,12 +232,6 @@ impl Identities {
         !self.active.is_empty()
     }
 
-    /// Whether any write is unacknowledged, and so in no hub's digest.
-    pub(super) fn has_unacknowledged_writes(&self) -> bool {
-        let mut entries = self.active.iter().filter_map(|key| self.entries.get(key));
-        entries.any(|entry| entry.outbox.count_unacknowledged() > 0)
-    }
-
     pub(super) fn find_owner(&self, connection: ConnectionId) -> Option<Identity> {
         self.owners.get(&connection).copied()
     }
@@ -260,7 +268,10 @@ impl Identities {
             message => {
                 // An answer restarts the backoff of the pings.
                 set_awaited(replica, id, false);
-                match entry.outbox.handle_message(replica, hubs, id, message) {
+                match entry
+                    .outbox
+                    .handle_message(replica, hubs, (id, &entry.token), message)
+                {
                     None | Some(Message::Listing { .. }) => {}
                     message => return message,
                 }

@@ -44,7 +44,8 @@ impl Leaf {
                 },
             ) if self
                 .withheld
-                .handle_absent(&self.replica, request_id, &references) =>
+                .handle_absent(&self.replica, request_id, &references)
+                || (self.absence_queries).handle_absent(request_id, &references) =>
             {
                 None
             }
@@ -52,7 +53,12 @@ impl Leaf {
                 if matches!(message, Message::Absent { .. }) {
                     self.update_outbox_epoch();
                 }
-                (self.outbox).handle_message(&mut self.replica, &mut self.hubs, id, message)
+                (self.outbox).handle_message(
+                    &mut self.replica,
+                    &mut self.hubs,
+                    (id, &self.token),
+                    message,
+                )
             }
             (identity, message) => {
                 (self.identities).handle_message(&mut self.replica, identity, id, message)

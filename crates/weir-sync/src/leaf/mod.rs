@@ -1,5 +1,6 @@
 //! The leaf: it follows one hub's feed, pushes its outbox, and can relay the feed to other leaves.
 
+mod absence_queries;
 mod branches;
 mod bulk_writes;
 mod epoch_limit;
@@ -30,7 +31,10 @@ pub use self::failover::load_membership;
 use self::frame_loss::FrameLoss;
 pub(crate) use self::outbox::AuditPage;
 pub(crate) use self::outbox::BlockedWrites;
-pub use self::own_commits::{list_inherited_commits, list_unresolvable_commits};
+pub use self::own_commits::{
+    SandboxCommit, list_inherited_commits, list_sandbox_commits, list_unresolvable_commits,
+    list_written_identities,
+};
 pub use self::scope::EpochBoundary;
 use self::scope::ScopeOutput;
 use crate::job::Output;
@@ -52,6 +56,7 @@ pub struct Leaf {
     outbox: outbox::Outbox,
     identities: identities::Identities,
     withheld: withheld::WithheldManifests,
+    absence_queries: absence_queries::AbsenceQueries,
     branches: branches::BranchClient,
     /// `None` for a full replica.
     scope: Option<scope::ScopedSync>,
@@ -98,6 +103,7 @@ impl Leaf {
             outbox: outbox::Outbox::load(&mut replica, Identity::LEAF),
             identities: identities::Identities::new(&options),
             withheld: withheld::WithheldManifests::default(),
+            absence_queries: absence_queries::AbsenceQueries::default(),
             branches: branches::BranchClient::load(&replica.store, RecordStage::Shown)?,
             replica,
             replication: Replication::default(),
@@ -125,6 +131,16 @@ impl Leaf {
         assert_ne!(identity, Identity::LEAF);
         self.outbox.begin_tracking(&self.replica);
         self.identities.restore(&mut self.replica, identity, token);
+    }
+
+    /// As [`Self::restore_identity`], for one whose token is lost. Does nothing, and returns false, unless it has
+    /// unacknowledged writes.
+    pub fn restore_identity_without_token(&mut self, identity: Identity) -> bool {
+        let is_restored = (self.identities).restore_without_token(&mut self.replica, identity);
+        if is_restored {
+            self.outbox.begin_tracking(&self.replica);
+        }
+        is_restored
     }
 
     /// Calls `work` with the outbox of `identity` and with whether its hub is serving, unless it has been removed.
@@ -205,6 +221,7 @@ impl Leaf {
                     self.outbox.cancel_wait(request_id);
                     self.identities.cancel_request(request_id);
                     self.withheld.cancel_request(request_id);
+                    self.absence_queries.cancel_request(request_id);
                     self.branches.cancel_request(request_id);
                 }
             }
@@ -226,6 +243,7 @@ impl Leaf {
     fn fail_hub_requests(&mut self, error: &SyncError) {
         self.outbox.fail_waiters(&mut self.replica, 0, error);
         self.branches.fail_requests(&mut self.replica, error);
+        self.absence_queries.fail_requests(&mut self.replica, error);
         if let Some(scope) = &mut self.scope {
             scope.fail_barriers(&mut self.replica, error);
             scope.fail_lookups(&mut self.replica, error);
@@ -292,6 +310,7 @@ impl Leaf {
                 .send_requests(&mut self.replica, connection, Identity::LEAF);
         }
         self.withheld.advance(&mut self.replica, connection);
+        self.absence_queries.advance(&mut self.replica, connection);
         let newly_shown = self.branches.advance_tips(&mut self.replica);
         if let Some(scope) = &mut self.scope {
             if let Some(record) = self.branches.tips().get_newest(scope::EPOCH_BRANCH)
@@ -351,6 +370,7 @@ impl Leaf {
             || self.replica.list_awaited_manifests().len() > 0
             || self.replica.feed.has_subscriptions()
             || self.branches.has_requests()
+            || self.absence_queries.has_requests()
             || self
                 .scope
                 .as_ref()
@@ -411,9 +431,8 @@ impl StateMachine for Leaf {
         self.advance_pulls();
         self.advance_branches();
 
-        self.replication.digests.is_suspended = self.scope.is_some()
-            || self.outbox.count_unacknowledged() > 0
-            || self.identities.has_unacknowledged_writes();
+        self.replication.digests.is_suspended =
+            self.scope.is_some() || self.outbox.count_unacknowledged() > 0;
         self.replica.begin_output(
             !self.pulls.is_empty()
                 || self.branches.list_awaited().next().is_some()

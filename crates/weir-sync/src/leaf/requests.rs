@@ -101,12 +101,27 @@ impl Leaf {
                 self.replica
                     .reply(request_id, result.map(|_| Response::Done))
             }
-            (Request::InheritCommits { ids }, _) => {
-                if own_commits::save_inherited_commits(&mut self.replica, &ids) {
+            (
+                Request::InheritCommits {
+                    ids,
+                    sandbox_commits,
+                },
+                _,
+            ) => {
+                if own_commits::save_inherited_commits(&mut self.replica, &ids, &sandbox_commits) {
                     self.replica.request_flush(request_id)
                 } else {
                     self.replica.reply(request_id, Err(self.get_write_error()))
                 }
+            }
+            (Request::InheritScopeRecord { record }, _) => {
+                let result =
+                    (self.replica).write_entry(|writer| writer.append_scope_record(record));
+                self.replica
+                    .reply(request_id, result.map(|_| Response::Done))
+            }
+            (Request::FindAbsentManifests { ids }, _) => {
+                self.absence_queries.add_request(request_id, ids)
             }
             (Request::ShowHiddenTags, _) => match show_hidden_tags(&mut self.replica) {
                 Ok(()) => self.replica.request_flush(request_id),

@@ -1,6 +1,7 @@
 //! The requests that wait for a manifest which is only in another identity's outbox (I16).
 //!
-//! Its acknowledgement may have been lost, and its token revoked since. So the leaf also asks its hub.
+//! Its acknowledgement may have been lost, and its token revoked since. So the leaf also asks its hub, and a full
+//! replica does so without a request too, since its digest leaves those manifests out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,13 +40,19 @@ impl WithheldManifests {
             }
             is_withheld
         });
-        if let Some(connection) = connection
-            && !self.waiters.is_empty()
-            && replica.now >= self.next_query_time
+        let Some(connection) = connection else { return };
+        let mut ids = Vec::new();
+        if !self.waiters.is_empty() && replica.now >= self.next_query_time {
+            ids.extend(self.waiters.values().map(|&(_, id)| id));
+        } else if !replica.is_scoped()
+            && replica.now >= self.next_query_time + replica.tuning.digest_interval
         {
+            self.next_query_time = replica.now;
+            ids = replica.shared.list_withheld_manifests(Identity::LEAF);
+        }
+        if !ids.is_empty() {
             self.next_query_time = replica.now + QUERY_INTERVAL;
-            let ids = self.waiters.values().map(|&(_, id)| id);
-            let ids = Vec::from_iter(ids.take(MAX_FETCH_REFERENCE_COUNT));
+            ids.truncate(MAX_FETCH_REFERENCE_COUNT);
             let request_id = replica.allocate_number();
             let message = Message::FindAbsent {
                 request_id,

@@ -13,7 +13,7 @@ use weir_protocol::EncodedMessage;
 
 use crate::job::Output;
 use crate::replica::{FetchPurpose, Replica, Role};
-use crate::{Access, ConnectionId, Digest, Message, NodeState, Time};
+use crate::{Access, ConnectionId, Digest, Identity, Message, NodeState, Time};
 
 /// The pause after a reconciliation, in which digests that were computed before it may still arrive.
 const RECONCILIATION_PAUSE: Duration = Duration::from_millis(2500);
@@ -21,7 +21,7 @@ const RECONCILIATION_PAUSE: Duration = Duration::from_millis(2500);
 #[derive(Default)]
 pub(crate) struct DigestChecker {
     /// Whether the visible set is expected to equal a hub's. It is not on a scoped leaf, or on one with
-    /// unacknowledged writes.
+    /// unacknowledged writes of its own token.
     pub is_suspended: bool,
     histories: BTreeMap<ConnectionId, DigestHistory>,
     next_send_time: Time,
@@ -105,9 +105,19 @@ impl DigestChecker {
         }
         let mut vector = Vec::new();
         replica.storage.durable.write_to(&mut vector);
+        // The digest is the sum of the visible ids. No hub can have what is only in the outbox of a sandbox (I16).
+        let mut sum = replica.store.get_status().visible_digest;
+        for id in replica.shared.list_withheld_manifests(Identity::LEAF) {
+            if replica.store.is_visible(id).ok()? {
+                let mut borrow = false;
+                for (byte, subtrahend) in sum.iter_mut().zip(id.0).rev() {
+                    (*byte, borrow) = byte.borrowing_sub(subtrahend, borrow);
+                }
+            }
+        }
         Some(Digest {
             vector_hash: compute_short_hash(&vector),
-            visible_hash: compute_short_hash(&replica.store.get_status().visible_digest),
+            visible_hash: compute_short_hash(&sum),
         })
     }
 

@@ -55,7 +55,7 @@ pub(crate) enum LeafCommand {
     /// Record the working tree's changes as a new manifest
     Commit(commit::CommitArguments),
     /// Wait until every local commit is acknowledged by two hubs, and land those on protected branches
-    Push,
+    Push(push::PushArguments),
     /// Wait until this leaf has all that its hub has now; the working tree is not changed
     Pull,
     /// Wait until a manifest is visible on this leaf
@@ -110,7 +110,7 @@ pub(crate) enum LeafCommand {
     #[command(subcommand)]
     Worktree(worktree::WorktreeCommand),
     /// Free disk space: replace the store with a new one of the same scope, keeping all work
-    Reclone,
+    Reclone(reclone::RecloneArguments),
     /// Change the part of the repository that a scoped leaf holds
     #[command(subcommand)]
     Scope(scope::ScopeCommand),
@@ -156,7 +156,7 @@ fn dispatch_command(
     match command {
         LeafCommand::Status(arguments) => status::run_status(arguments, client, context),
         LeafCommand::Commit(arguments) => commit::run_commit(arguments, client, context),
-        LeafCommand::Push => push::run_push(client, context),
+        LeafCommand::Push(arguments) => push::run_push(arguments, client, context),
         LeafCommand::Pull => pull::run_pull(client, context),
         LeafCommand::Wait(arguments) => wait::run_wait(arguments, client, context),
         LeafCommand::Checkout(arguments) => checkout::run_checkout(arguments, client, context),
@@ -181,7 +181,7 @@ fn dispatch_command(
         LeafCommand::Deferred(arguments) => deferred::run_deferred(arguments, client, context),
         LeafCommand::Blob(arguments) => blob::run_blob(arguments, client, context),
         LeafCommand::Worktree(arguments) => worktree::run_worktree(arguments, client, context),
-        LeafCommand::Reclone => reclone::run_reclone(client, context),
+        LeafCommand::Reclone(arguments) => reclone::run_reclone(arguments, client, context),
         LeafCommand::Scope(arguments) => scope::run_scope(arguments, client, context),
         LeafCommand::Git(arguments) => git::run_git(arguments, client, context),
     }

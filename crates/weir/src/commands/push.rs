@@ -1,5 +1,8 @@
 //! `push`.
 
+use std::path::PathBuf;
+
+use clap::Args;
 use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 use weir_lib::operations::push::{LandingRecord, LandingReport, PushRequest};
@@ -7,9 +10,27 @@ use weir_lib::text::escape_text;
 
 use crate::client::LeafClient;
 
+#[derive(Debug, Args)]
+pub(crate) struct PushArguments {
+    /// Send the commits of removed sandboxes, which their own tokens cannot, under the token in FILE; `-` is stdin
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Use that token only for these commits [default: all]
+    #[arg(value_name = "ID", requires = "token_file")]
+    commits: Vec<String>,
+}
+
 /// Runs `push`.
-pub(crate) fn run_push(client: &LeafClient, context: &CommandContext) -> ApiResult<()> {
-    context.print_output(&client.run(&PushRequest {})?, |result| {
+pub(crate) fn run_push(
+    arguments: PushArguments,
+    client: &LeafClient,
+    context: &CommandContext,
+) -> ApiResult<()> {
+    let request = PushRequest {
+        token_file: arguments.token_file.map(Into::into),
+        commits: arguments.commits,
+    };
+    context.print_output(&client.run(&request)?, |result| {
         let text = if result.acknowledged_by.is_empty() {
             "This leaf has nothing to push.\n".to_owned()
         } else {

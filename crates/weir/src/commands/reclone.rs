@@ -1,15 +1,30 @@
 //! `reclone`.
 
+use clap::Args;
 use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
-use weir_lib::operations::reclone::LostCommit;
+use weir_lib::operations::reclone::{LostCommit, RecloneRequest};
 use weir_lib::text::{escape_text, format_count};
 
 use crate::client::LeafClient;
 
+#[derive(Debug, Args)]
+pub(crate) struct RecloneArguments {
+    /// Delete the commits of removed sandboxes that no hub has
+    #[arg(long)]
+    discard_removed: bool,
+}
+
 /// Runs `reclone`.
-pub(crate) fn run_reclone(client: &LeafClient, context: &CommandContext) -> ApiResult<()> {
-    context.print_output(&client.reclone_leaf()?, |result| {
+pub(crate) fn run_reclone(
+    arguments: RecloneArguments,
+    client: &LeafClient,
+    context: &CommandContext,
+) -> ApiResult<()> {
+    let request = RecloneRequest {
+        discard_removed: arguments.discard_removed,
+    };
+    context.print_output(&client.reclone_leaf(request)?, |result| {
         let summary = format!(
             "Freed {} MB. The new store has {} in {} MB.",
             result.freed_bytes / 1_000_000,

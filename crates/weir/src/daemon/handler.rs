@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use weir_console::options::convert_seconds;
 use weir_lib::location::{FileIdentity, Location, is_trusted_user};
-use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneCause, StagedStore};
+use weir_lib::operations::reclone::{RECLONE_OPERATION, RecloneRequest, StagedStore};
 use weir_lib::operations::worktree::{AddWorktreeRequest, RemoveWorktreeRequest};
 use weir_lib::operations::{
     Access, OPERATION_NAMES, Operation, OperationRecord, OperationVisitor, run_operation,
@@ -212,17 +212,13 @@ impl RequestHandler {
             call.leaf.check_own_token()?;
         }
         if request.operation == RECLONE_OPERATION {
-            call.parse_parameters::<NoParameters>()?;
+            let cause = call.parse_parameters::<RecloneRequest>()?.get_cause();
             call.check_token()?;
             let (_, context) = call.describe_caller(true)?;
-            let staged = StagedStore::download(leaf, RecloneCause::Command, &context)?;
+            let staged = StagedStore::download(leaf, cause, &context)?;
             drop(command);
             drop(leaf_guard);
-            return Ok(encode_result(&self.replace_store(
-                staged,
-                RecloneCause::Command,
-                &context,
-            )?));
+            return Ok(encode_result(&self.replace_store(staged, cause, &context)?));
         }
         self.base_cache_sizer
             .lock()

@@ -98,7 +98,7 @@ impl RequestHandler {
         let (mut pause_limit, mut attempt_count) = (FIRST_PAUSE_LIMIT, 0);
         let (mut leaf, pause_start_time) = loop {
             attempt_count += 1;
-            if cause == RecloneCause::Command {
+            if cause != RecloneCause::Growth {
                 let timeout = context
                     .get_timeout()
                     .clamp(COMMAND_PAUSE_LIMITS.0, COMMAND_PAUSE_LIMITS.1);

@@ -1,5 +1,6 @@
 //! Trees with their own tokens, in bubblewrap sandboxes (I16).
 
+mod accounting;
 mod boundary;
 mod git_files;
 pub mod support;

@@ -6,7 +6,8 @@ use weir_format::{Id, Reference};
 use weir_protocol::BranchState;
 use weir_store::{Presence, Store};
 use weir_sync::{
-    NodeState, Request, Scope, list_branch_records, list_unresolvable_commits, read_branch_record,
+    NodeState, Request, SandboxCommit, Scope, list_branch_records, list_sandbox_commits,
+    list_unresolvable_commits, read_branch_record,
 };
 
 use super::RecloneCause;
@@ -15,7 +16,7 @@ use super::damaged_leaf::{
 };
 use super::local_copy::{copy_contents, list_recent_manifests};
 use super::lost_manifests::{create_lag_error, push_lost_manifests};
-use super::own_commits::OwnCommits;
+use super::own_commits::{OwnCommits, select_inherited, select_inherited_sandbox_commits};
 use super::retained::{RetainedSet, UNKNOWN_ORDINAL, list_unpushed_manifests};
 use super::scope_rules::{is_from_earlier_epoch, list_scope_rules, repeat_widening};
 use super::unpushed_writes::UnpushedWrites;
@@ -27,7 +28,8 @@ use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, Queries, S
 pub(super) struct CatchUp {
     cause: RecloneCause,
     own_commits: OwnCommits,
-    inherited_ids: Vec<Id>,
+    /// What the new store remembers of the leaf's own commits and of the sandboxes', once this reclone has written that.
+    inherited: Option<(Vec<Id>, Vec<SandboxCommit>)>,
     repeated_rules: Vec<Scope>,
     /// For each sandboxed tree, how many commands it had finished when the new store got what it needs.
     command_counts: HashMap<String, u64>,
@@ -43,7 +45,7 @@ impl CatchUp {
         Self {
             cause,
             own_commits: OwnCommits::load(old_leaf.node.store()),
-            inherited_ids: Vec::new(),
+            inherited: None,
             repeated_rules: Vec::new(),
             command_counts: HashMap::new(),
             lost_commits: Vec::new(),
@@ -75,7 +77,21 @@ impl CatchUp {
                 error.with_context("the old store is kept until its commits are on the hubs")
             })?;
         }
-        let unpushed = UnpushedWrites::collect(old_leaf, is_own_outbox_copied, context)?;
+        let is_discarded = |owner: Option<_>| {
+            self.cause == RecloneCause::Discard
+                && owner
+                    .is_none_or(|identity| old_leaf.sandboxes.find_by_identity(identity).is_none())
+        };
+        let mut unpushed = UnpushedWrites::collect(
+            old_leaf,
+            is_own_outbox_copied,
+            |identity| is_discarded(Some(identity)),
+            context,
+        )?;
+        let mut sandbox_commits = list_sandbox_commits(old_store)?;
+        sandbox_commits
+            .retain(|commit| !is_discarded(commit.owner) && !unpushed.contains(commit.id));
+        unpushed.add_lost_manifests(&sandbox_commits, old_leaf, context)?;
         for rule in list_scope_rules(old_leaf)?.into_iter().skip(1) {
             if !self.repeated_rules.contains(&rule) {
                 repeat_widening(new_leaf, old_store, rule.clone(), context)?;
@@ -117,15 +133,24 @@ impl CatchUp {
             }
         }
         copy_contents(retained.contents, old_leaf, new_leaf, context)?;
-        let mut ids = self.own_commits.select_inherited(new_store)?;
-        ids.retain(|id| !is_unpushed(id));
-        let request = match ids == self.inherited_ids {
+        let mut ids = select_inherited(self.own_commits.get_ids(), new_store)?;
+        ids.retain(|&id| !unpushed.is_in_outbox(id));
+        let sandbox_commits = select_inherited_sandbox_commits(
+            &sandbox_commits,
+            |id| unpushed.contains(id),
+            new_store,
+        )?;
+        let inherited = Some((ids.clone(), sandbox_commits.clone()));
+        let request = match inherited == self.inherited {
             true => Request::Flush,
-            false => Request::InheritCommits { ids: ids.clone() },
+            false => Request::InheritCommits {
+                ids,
+                sandbox_commits,
+            },
         };
         new_leaf.wait_until_durable(new_leaf.node.begin_request(request))?;
         self.lost_commits = describe_lost_commits(&lost_ids, &retained.uses);
-        (self.inherited_ids, self.command_counts) = (ids, command_counts);
+        (self.inherited, self.command_counts) = (inherited, command_counts);
         (self.unpushed, self.postponed) = (unpushed, postponed);
         Ok(())
     }

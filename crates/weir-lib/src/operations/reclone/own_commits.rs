@@ -1,10 +1,10 @@
-//! The commits that a leaf made, which its new store must push again if the hubs lose them.
+//! The commits that a leaf and its sandboxes made, which its new store must push again if the hubs lose them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use weir_format::{Id, Kind, Origin};
 use weir_store::{Store, StoreError};
-use weir_sync::list_inherited_commits;
+use weir_sync::{SandboxCommit, list_inherited_commits};
 
 use crate::ApiResult;
 
@@ -46,21 +46,42 @@ impl OwnCommits {
         }
         Ok(())
     }
+}
 
-    /// Returns the commits that `new_store` must remember. A hub that shows a commit has its parents, and one that
-    /// gets it fetches them, so those are left out.
-    pub(super) fn select_inherited(&self, new_store: &Store) -> ApiResult<Vec<Id>> {
-        let (mut selected, mut covered, mut absent_count) = (Vec::new(), HashSet::new(), 0);
-        for &id in self.ids.iter().rev() {
-            let is_covered = !covered.insert(id);
-            let info = new_store.get_manifest_info(id)?;
-            absent_count += usize::from(info.is_none());
-            if !is_covered && (info.is_some() || absent_count <= MAX_ABSENT_COMMIT_COUNT) {
-                selected.push(id);
-            }
-            covered.extend(info.into_iter().flat_map(|info| info.parents));
+/// Returns those of the commits `ids`, which are oldest first, that `new_store` must remember. A hub that shows a commit
+/// has its parents, and one that gets it fetches them, so those are left out.
+pub(super) fn select_inherited(ids: &[Id], new_store: &Store) -> ApiResult<Vec<Id>> {
+    let (mut selected, mut covered, mut absent_count) = (Vec::new(), HashSet::new(), 0);
+    for &id in ids.iter().rev() {
+        let is_covered = !covered.insert(id);
+        let info = new_store.get_manifest_info(id)?;
+        absent_count += usize::from(info.is_none());
+        if !is_covered && (info.is_some() || absent_count <= MAX_ABSENT_COMMIT_COUNT) {
+            selected.push(id);
         }
-        selected.reverse();
-        Ok(selected)
+        covered.extend(info.into_iter().flat_map(|info| info.parents));
     }
+    selected.reverse();
+    Ok(selected)
+}
+
+/// Returns the [`select_inherited`] of each owner's `commits`, and those for which `is_copied` holds.
+pub(super) fn select_inherited_sandbox_commits(
+    commits: &[SandboxCommit],
+    is_copied: impl Fn(Id) -> bool,
+    new_store: &Store,
+) -> ApiResult<Vec<SandboxCommit>> {
+    let (mut selected, mut ids_by_owner) = (Vec::new(), BTreeMap::<_, Vec<Id>>::new());
+    for commit in commits.iter().filter(|commit| !is_copied(commit.id)) {
+        ids_by_owner
+            .entry(commit.owner)
+            .or_default()
+            .push(commit.id);
+    }
+    for (owner, ids) in ids_by_owner {
+        let ids = select_inherited(&ids, new_store)?.into_iter();
+        selected.extend(ids.map(|id| SandboxCommit { id, owner }));
+    }
+    selected.extend(commits.iter().filter(|commit| is_copied(commit.id)));
+    Ok(selected)
 }

@@ -1,13 +1,14 @@
 //! The unacknowledged writes of the trees that have their own tokens. They move to the new store's outboxes, so that a
-//! refused token does not prevent a reclone, and no other token pushes them (I16).
+//! refused token does not prevent a reclone, and no other token pushes them (I16). So do the commits of those
+//! trees that the hubs have lost, of which a scoped leaf may have the last copy.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
 use weir_format::{Artifact, Id, Kind, Record, Reference};
 use weir_node::{Connectivity, LeafHandle};
-use weir_store::{Presence, Store, StoreError};
-use weir_sync::{Identity, Request, Response};
+use weir_store::{Presence, ScopeRecord, Store, StoreError};
+use weir_sync::{Identity, Request, Response, SandboxCommit};
 
 use super::damaged_leaf::push_surviving_writes;
 use crate::{ApiResult, Context, DEFAULT_TIMEOUT, Leaf};
@@ -17,13 +18,17 @@ pub(super) struct UnpushedWrites {
     /// The artifacts of each write, in the order of its outbox.
     writes: Vec<(Identity, Vec<Reference>)>,
     manifest_ids: BTreeSet<Id>,
+    /// The manifests that are in no outbox, and that the hub lacks.
+    lost_ids: BTreeSet<Id>,
 }
 
 impl UnpushedWrites {
-    /// Lists those of `leaf`, and those of its own token if it `includes_own_outbox`. If it has lost a frame, only a push shows which have survived, so none remains.
+    /// Lists those of `leaf`, and those of its own token if it `includes_own_outbox`, without those of an identity that
+    /// `is_discarded`. If it has lost a frame, only a push shows which have survived, so none remains.
     pub(super) fn collect(
         leaf: &Leaf,
         includes_own_outbox: bool,
+        is_discarded: impl Fn(Identity) -> bool,
         context: &Context,
     ) -> ApiResult<Self> {
         let mut unpushed = Self::default();
@@ -33,7 +38,9 @@ impl UnpushedWrites {
         }
         for node in leaf.node.list_identities() {
             let status = node.get_identity_status().unwrap_or_default();
-            if status.unacknowledged_count > 0 && leaf.has_lost_frame() {
+            if is_discarded(node.get_identity()) {
+                continue;
+            } else if status.unacknowledged_count > 0 && leaf.has_lost_frame() {
                 push_surviving_writes(&leaf.create_view(node, &leaf.directory), context)?;
             } else if status.unacknowledged_count > 0 {
                 unpushed.add_outbox(&node)?;
@@ -66,28 +73,53 @@ impl UnpushedWrites {
         Ok(())
     }
 
-    /// Whether the manifest `id` is in one of the writes.
+    /// Adds those of `commits` that the hub of a scoped `leaf` lacks, and the history that it lacks of them and of the writes.
+    pub(super) fn add_lost_manifests(
+        &mut self,
+        commits: &[SandboxCommit],
+        leaf: &Leaf,
+        context: &Context,
+    ) -> ApiResult<()> {
+        let store = leaf.node.store();
+        if !store.is_scoped() || leaf.has_lost_frame() {
+            return Ok(());
+        }
+        let mut ids = Vec::from_iter(commits.iter().map(|commit| commit.id));
+        // The leaf's own writes have passed through the hubs, or its audit sends them again.
+        if self
+            .writes
+            .iter()
+            .any(|&(identity, _)| identity != Identity::LEAF)
+        {
+            ids.extend(self.list_required_manifests(store)?);
+        }
+        while !ids.is_empty() {
+            ids.retain(|&id| !self.contains(id));
+            let absent_ids = leaf.find_absent_manifests(ids, context)?;
+            ids = list_referenced_manifests(&absent_ids, store)?;
+            self.lost_ids.extend(absent_ids);
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::copy_to_leaf`] copies the manifest `id`.
     pub(super) fn contains(&self, id: Id) -> bool {
+        self.is_in_outbox(id) || self.lost_ids.contains(&id)
+    }
+
+    /// Whether the manifest `id` is in one of the writes.
+    pub(super) fn is_in_outbox(&self, id: Id) -> bool {
         self.manifest_ids.contains(&id)
     }
 
     /// Returns the parents and baselines that the new store must show first.
     pub(super) fn list_required_manifests(&self, old_store: &Store) -> ApiResult<Vec<Id>> {
-        let mut ids = Vec::new();
-        for &id in &self.manifest_ids {
-            if let Some(Artifact::Manifest(manifest)) =
-                old_store.read_artifact(Reference::manifest(id))?
-            {
-                let header = manifest.header();
-                ids.extend(header.parents.iter().chain(&header.baseline));
-            }
-        }
-        Ok(ids)
+        list_referenced_manifests(self.manifest_ids.iter().chain(&self.lost_ids), old_store)
     }
 
     /// Appends the writes to the store of the closed leaf in `leaf_directory`, which has no token to push them with.
     pub(super) fn copy_to_leaf(&self, old_store: &Store, leaf_directory: &Path) -> ApiResult<()> {
-        if self.writes.is_empty() {
+        if self.writes.is_empty() && self.lost_ids.is_empty() {
             return Ok(());
         }
         let node = LeafHandle::open(leaf_directory, Connectivity::Offline, None)?;
@@ -104,6 +136,25 @@ impl UnpushedWrites {
             Ok(node.store().verify_records(&records)?)
         };
         let mut contents = Vec::new();
+        for &id in &self.lost_ids {
+            let info = old_store.get_manifest_info(id)?;
+            for parent in info.into_iter().flat_map(|info| info.parents) {
+                if !old_store.is_visible(parent)? {
+                    let record = ScopeRecord::ExemptParent {
+                        manifest: id,
+                        parent,
+                    };
+                    run_request(Request::InheritScopeRecord { record })?;
+                }
+            }
+            if !old_store.is_head(id)? {
+                let record = ScopeRecord::SuppressHead(id);
+                run_request(Request::InheritScopeRecord { record })?;
+            }
+            let records = read_records(&[Reference::manifest(id)])?;
+            contents.extend(records.artifacts().iter().flat_map(Artifact::references));
+            run_request(Request::InheritContents { records })?;
+        }
         for (identity, references) in &self.writes {
             let records = read_records(references)?;
             contents.extend(records.artifacts().iter().flat_map(Artifact::references));
@@ -124,4 +175,19 @@ impl UnpushedWrites {
         node.shutdown();
         Ok(())
     }
+}
+
+/// Returns the parents and baselines of the manifests `ids`.
+fn list_referenced_manifests<'a>(
+    ids: impl IntoIterator<Item = &'a Id>,
+    store: &Store,
+) -> ApiResult<Vec<Id>> {
+    let mut referenced_ids = Vec::new();
+    for &id in ids {
+        if let Some(Artifact::Manifest(manifest)) = store.read_artifact(Reference::manifest(id))? {
+            let header = manifest.header();
+            referenced_ids.extend(header.parents.iter().chain(&header.baseline));
+        }
+    }
+    Ok(referenced_ids)
 }

@@ -57,7 +57,7 @@ pub(super) fn check_request(
     read_token_file(token_path, context)
 }
 
-pub(super) fn read_token_file(token_path: &Path, context: &Context) -> ApiResult<String> {
+pub(crate) fn read_token_file(token_path: &Path, context: &Context) -> ApiResult<String> {
     let mut content = Vec::new();
     let input = context.open_input(token_path)?;
     (input.take(MAX_TOKEN_FILE_BYTES as u64 + 1))
@@ -127,7 +127,7 @@ pub(super) fn add_tree(
 }
 
 /// Fails if the hubs soon answer `request`, a [`Request::Connect`], by refusing the token.
-pub(super) fn check_token_verdict(mut request: PendingRequest) -> ApiResult<()> {
+pub(crate) fn check_token_verdict(mut request: PendingRequest) -> ApiResult<()> {
     match request.wait(TOKEN_CHECK_TIMEOUT) {
         Err(NodeError::Refused(error)) if !error.code.is_retryable() => Err(ApiError::from(error)
             .with_context("the hubs refuse the token of `--token-file`")
@@ -283,7 +283,7 @@ fn drain_outbox(tree: &SandboxedTree, leaf: &Leaf, context: &Context) -> ApiResu
     let count = format_count(ids.len(), "unpushed commit");
     Err(error
         .with_context(format!("{} has {count}", tree.directory.display()))
-        .with_hint("with `--force`, they stay on this leaf, which goes on trying to push them")
+        .with_hint("`weir worktree set-token` replaces a refused token; with `--force`, the commits stay on this leaf, which goes on trying to push them")
         .with_detail("unpushed", ids))
 }
 

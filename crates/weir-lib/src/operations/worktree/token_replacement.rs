@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use weir_protocol::{Action, Token};
-use weir_sync::Request;
 
-use super::sandboxed::{check_token_verdict, find_tree, read_token_file};
+use super::sandboxed::{find_tree, read_token_file};
+use crate::leaf::sandbox_writes::replace_checked_token;
 use crate::operations::{Access, Operation};
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
 
@@ -61,12 +61,7 @@ impl Operation for SetWorktreeTokenRequest {
                     })?;
             }
         }
-        let node = tree.get_node();
-        let previous_secret = node.replace_token(&secret)?;
-        if let Err(error) = check_token_verdict(node.begin_request(Request::Connect)) {
-            node.replace_token(&previous_secret)?;
-            return Err(error);
-        }
+        replace_checked_token(tree.get_node(), &secret)?;
         Ok(SetWorktreeTokenResult {
             directory: tree.directory.clone().into(),
         })

@@ -11,7 +11,7 @@ use weir_format::{Id, Kind, Origin, Reference};
 use weir_store::{Store, StoreError};
 
 use crate::job::Output;
-use crate::leaf::own_commits::list_inherited_commits;
+use crate::leaf::own_commits::load_inherited_commits;
 use crate::replica::Replica;
 use crate::{ConnectionId, Identity, ListingQuery, Message, Time};
 
@@ -101,10 +101,7 @@ impl OutboxAudit {
             unacknowledged,
             next_sequence: last_sequence,
             first_absent_sequence: None,
-            inherited_ids: match identity {
-                Identity::LEAF => list_inherited_commits(store),
-                _ => Vec::new(),
-            },
+            inherited_ids: load_inherited_commits(store, identity),
             covered_inherited_count: 0,
             absent_inherited_ids: Vec::new(),
             present_manifests: Vec::new(),

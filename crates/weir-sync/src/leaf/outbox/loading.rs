@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_format::Lane;
+use weir_store::Store;
 
 use super::coverage::OutboxCoverage;
 use super::epoch::OutboxEpoch;
@@ -105,10 +106,14 @@ impl Outbox {
     }
 }
 
+/// Returns the last write of the earlier tokens of `identity`, or `None` if it has had the same tree since `store` was created.
+pub(in crate::leaf) fn read_start_sequence(store: &Store, identity: Identity) -> Option<u64> {
+    let value = store.get_metadata(&identity.get_metadata_key(START_METADATA_KEY))?;
+    Some(u64::from_le_bytes(*value.first_chunk()?))
+}
+
 fn load_start_sequence(replica: &mut Replica, identity: Identity, last_sequence: u64) -> u64 {
-    let key = identity.get_metadata_key(START_METADATA_KEY);
-    let value = replica.store.get_metadata(&key).unwrap_or_default();
-    let sequence = (value.first_chunk()).map_or(0, |&bytes| u64::from_le_bytes(bytes));
+    let sequence = read_start_sequence(&replica.store, identity).unwrap_or(0);
     // If the log lost writes, their sequence numbers are used again.
     if sequence > last_sequence {
         save_start_sequence(replica, identity, last_sequence);

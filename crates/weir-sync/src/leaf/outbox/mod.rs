@@ -27,6 +27,7 @@ pub(crate) use self::blocked::BlockedWrites;
 use self::coverage::{COVERAGE_REQUEST_ID, OutboxCoverage};
 use self::damage::DamageQueries;
 use self::epoch::OutboxEpoch;
+pub(super) use self::loading::read_start_sequence;
 use self::unresolvable::{UnresolvableWrites, make_unresolvable_error};
 use self::waiters::OutboxWaiters;
 use super::bulk_writes::BulkWrites;
@@ -264,12 +265,12 @@ impl Outbox {
         let has_capacity =
             self.lanes[lane as usize].retained_bytes < tuning.window_bytes[lane as usize];
         let body = (has_capacity && is_hub_serving).then(|| records.body().clone());
-        let tracked_ids = self.select_tracked_ids(replica, records.records());
+        let tracked_artifacts = self.select_tracked_artifacts(replica, records.records());
         replica
             .append(self.identity.get_origin(), records, replica.name.clone())
             .inspect_err(|_| self.bulk_writes.remove_write(sequence))?;
         self.insert(sequence, lane, manifest_ids.last().copied(), body);
-        self.track_write(replica, sequence, tracked_ids);
+        self.track_write(replica, sequence, tracked_artifacts);
         // A manifest is written again to learn whether the hubs hold it now.
         if let Some(&id) = manifest_ids.last() {
             self.waiters.forget_manifest(id);
@@ -326,12 +327,12 @@ impl Outbox {
         }
     }
 
-    /// Handles `message` of the hub on `connection`, or returns it if it is not only for the outbox.
+    /// Handles `message` of the hub on `connection`, which uses `token`, or returns it if it is not only for the outbox.
     pub(super) fn handle_message(
         &mut self,
         replica: &mut Replica,
         hubs: &mut HubLinks,
-        connection: ConnectionId,
+        (connection, token): (ConnectionId, &str),
         message: Message,
     ) -> Option<Message> {
         match message {
@@ -363,7 +364,7 @@ impl Outbox {
             Message::Unresolvable {
                 request_ids,
                 references,
-            } => self.handle_unresolvable(replica, &request_ids, &references),
+            } => self.handle_unresolvable(replica, &request_ids, &references, token),
             Message::Position {
                 request_id: COVERAGE_REQUEST_ID,
                 vector,

@@ -1,6 +1,6 @@
 //! Records which artifacts are only in this outbox, so that the leaf's other identities do not depend on them (I16).
 
-use weir_format::{Id, Kind, Record};
+use weir_format::{Kind, Record, Reference};
 
 use super::Outbox;
 use crate::replica::Replica;
@@ -27,16 +27,20 @@ impl Outbox {
             {
                 write.artifact_ids = records.iter().map(|record| record.id).collect();
                 let mut unpublished = replica.shared.write_unpublished();
-                for &id in &write.artifact_ids {
-                    unpublished.insert(id, self.identity);
+                for record in &records {
+                    unpublished.insert(record.reference(), self.identity);
                 }
             }
         }
     }
 
-    /// Returns the ids to record for a new write of `records`. A manifest is also written to learn which hubs hold it,
+    /// Returns the artifacts to record for a new write of `records`. A manifest is also written to learn which hubs hold it,
     /// and must not be withheld from others for that.
-    pub(super) fn select_tracked_ids(&self, replica: &Replica, records: &[Record]) -> Vec<Id> {
+    pub(super) fn select_tracked_artifacts(
+        &self,
+        replica: &Replica,
+        records: &[Record],
+    ) -> Vec<Reference> {
         if !self.is_tracking {
             return Vec::new();
         }
@@ -46,16 +50,25 @@ impl Outbox {
                 && replica.store.is_visible(record.id) == Ok(true)
         };
         let unpublished = records.iter().filter(|record| !is_published(record));
-        unpublished.map(|record| record.id).collect()
+        unpublished.map(Record::reference).collect()
     }
 
-    pub(super) fn track_write(&mut self, replica: &Replica, sequence: u64, ids: Vec<Id>) {
-        if let Some(write) = self.writes.get_mut(&sequence).filter(|_| !ids.is_empty()) {
+    pub(super) fn track_write(
+        &mut self,
+        replica: &Replica,
+        sequence: u64,
+        references: Vec<Reference>,
+    ) {
+        if let Some(write) = self
+            .writes
+            .get_mut(&sequence)
+            .filter(|_| !references.is_empty())
+        {
             let mut unpublished = replica.shared.write_unpublished();
-            for &id in &ids {
-                unpublished.insert(id, self.identity);
+            for &reference in &references {
+                unpublished.insert(reference, self.identity);
             }
-            write.artifact_ids = ids;
+            write.artifact_ids = references.iter().map(|reference| reference.id).collect();
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use weir_format::{Artifact, Id, Kind, Reference};
+use weir_protocol::{Action, Token};
 use weir_store::{Presence, Store, StoreError};
 
 use super::Outbox;
@@ -69,8 +70,8 @@ pub(super) fn make_unresolvable_error(ids: &[Id]) -> SyncError {
         list += &format!(" and {} more", ids.len() - MAX_NAMED_COMMIT_COUNT);
     }
     let message = format!(
-        "no hub can show {list}: neither the hubs nor this leaf have all of the history, \
-         as after a restore from a backup"
+        "no hub can show {list}: the hubs lack part of the history, as after a restore from a backup, \
+         and this leaf cannot supply it"
     );
     SyncError::new(ErrorCode::UnresolvableWrite, message)
 }
@@ -83,6 +84,14 @@ fn list_manifests(store: &Store, identity: Identity, sequence: u64) -> Result<Ve
     let mut records = batch.parse_records()?;
     records.retain(|record| record.kind == Kind::Manifest);
     Ok(records.iter().map(|record| record.id).collect())
+}
+
+fn is_refused_manifest(store: &Store, reference: Reference, token: &Token) -> bool {
+    reference.kind == Kind::Manifest
+        && matches!(
+            store.read_artifact(reference),
+            Ok(Some(Artifact::Manifest(manifest))) if token.authorize(Action::from_header(manifest.header())).is_err()
+        )
 }
 
 fn is_closing_manifest(store: &Store, id: Id) -> bool {
@@ -110,9 +119,15 @@ impl Outbox {
         replica: &mut Replica,
         sequences: &[u64],
         references: &[Reference],
+        token: &str,
     ) {
-        // The hub is still fetching what this leaf has.
-        let is_absent = |&reference| replica.store.get_presence(reference) == Ok(Presence::Absent);
+        // The hub is still fetching what this leaf has, unless it refuses that from `token`.
+        let claims = Token::read_claims(token);
+        let is_absent = |&reference: &Reference| {
+            replica.store.get_presence(reference) == Ok(Presence::Absent)
+                || (claims.as_ref())
+                    .is_some_and(|token| is_refused_manifest(&replica.store, reference, token))
+        };
         if !references.iter().all(is_absent) {
             return self.unresolvable.sequences.clear();
         }

@@ -1,0 +1,287 @@
+//! A leaf accounts for every write that it holds, whichever token has made it.
+
+use serde_json::{Value, json};
+
+use super::support::{Host, Sandbox};
+use crate::reclone::restored_hubs::{create_backup, restore_hubs};
+use crate::support::{get_string, wait_until};
+
+const SCOPE: [&str; 2] = ["--branch=main", "--depth=1"];
+
+fn count_unacknowledged_writes(host: &Host) -> Value {
+    host.leaf.run_json(&["status"])["unacknowledged_count"].clone()
+}
+
+/// Pushes a commit of the file `branch` as the start of that branch, and returns its id.
+fn push_task(sandbox: &Sandbox, branch: &str) -> String {
+    sandbox.commit_file(branch, "task", &format!("--branch {branch} --push"))
+}
+
+/// Runs `push` in the leaf, which must fail and name exactly `ids`.
+#[track_caller]
+fn expect_unpushed(host: &Host, ids: &[&String]) -> Value {
+    let error = (host.leaf.try_json(&["push"])).expect_error(1, "invalid_state");
+    let mut ids = ids.to_vec();
+    ids.sort();
+    assert_eq!(error["unpushed"], json!(ids), "{error}");
+    error
+}
+
+/// Returns whether a hub shows the manifest `id`.
+fn is_on_hub(host: &Host, id: &str) -> bool {
+    let arguments = ["--timeout=1", "log", id, "--hub=hub-1", "--limit=1"];
+    host.remote.try_json(&arguments).exit_status == Some(0)
+}
+
+#[test]
+fn the_push_and_status_of_a_leaf_cover_its_sandboxes_and_those_of_a_sandbox_do_not() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let [author, other] = ["author", "other"].map(|name| host.add_sandbox(name));
+    host.cluster.stop();
+    let id = author.commit_file("file", "1", "--branch task");
+    assert_eq!(count_unacknowledged_writes(&host), 1);
+    assert_eq!(other.run_json("status")["unacknowledged_count"], 0);
+    let error = (host.leaf.try_json(&["--timeout=0.5", "push"])).expect_error(4, "outcome_unknown");
+    assert_eq!(error["unpushed"], json!([id]));
+    other.run_json("push");
+
+    host.cluster.restart();
+    host.leaf.run_json(&["push"]);
+    assert!(is_on_hub(&host, &id));
+    // A refused token whose commits the hubs have fails nothing.
+    host.revoke_token("author");
+    host.leaf.run_json(&["daemon", "stop"]);
+    host.leaf.run_json(&["daemon", "start"]);
+    host.leaf.run_json(&["push"]);
+}
+
+#[test]
+fn the_refused_commits_of_removed_trees_are_named_and_can_be_sent_or_discarded() {
+    for clone_options in [&[][..], &SCOPE] {
+        let Some(host) = Host::start_with(clone_options) else {
+            return;
+        };
+        let [saved_id, discarded_id] = ["saved", "discarded"].map(|name| {
+            let sandbox = host.add_sandbox_with(name, &["--read-only"], None);
+            let id = sandbox.commit_file("file", name, &format!("--branch {name}"));
+            host.remove_sandbox(&sandbox, &["--force"]).expect_success();
+            id
+        });
+        let live = host.add_sandbox_with("live", &["--read-only"], None);
+        let live_id = live.commit_file("file", "live", "--branch live");
+        host.leaf.run_json(&["reclone"]);
+        assert_eq!(count_unacknowledged_writes(&host), 3);
+        let error = expect_unpushed(&host, &[&saved_id, &discarded_id, &live_id]);
+        let hint = get_string(&error, "hint");
+        assert!(
+            hint.contains("set-token") && hint.contains("--discard-removed"),
+            "{hint}"
+        );
+        // The name of a branch that no hub has is free.
+        let other = host.add_sandbox("other");
+        other.run_json("checkout main --new-branch discarded");
+        let outcome = other.try_json("push --token-file /dev/null");
+        outcome.expect_error(1, "forbidden");
+
+        let token_path = host.create_token("host", &[]);
+        let outcome = (host.leaf).try_json(&["push", "--token-file", &token_path, &saved_id[..12]]);
+        assert_eq!(
+            outcome.expect_error(1, "invalid_state")["unpushed"]
+                .as_array()
+                .unwrap()
+                .len(),
+            2
+        );
+        assert_eq!(host.find_pusher(&saved_id), "host");
+        host.leaf.run_json(&["reclone", "--discard-removed"]);
+        expect_unpushed(&host, &[&live_id]);
+        let directory = live.directory.to_str().unwrap();
+        (host.leaf).run_json(&[
+            "worktree",
+            "set-token",
+            directory,
+            "--token-file",
+            &token_path,
+        ]);
+        host.leaf.run_json(&["push"]);
+        assert!(is_on_hub(&host, &live_id) && !is_on_hub(&host, &discarded_id));
+        assert_eq!(count_unacknowledged_writes(&host), 0);
+        wait_until("the removed trees' tokens are deleted", || {
+            host.count_stored_tokens() == 2
+        });
+    }
+}
+
+#[test]
+fn a_sandbox_sends_its_commits_from_before_two_reclones_to_restored_hubs() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let sandboxes = ["first", "second"].map(|name| host.add_sandbox(name));
+    create_backup(&host.cluster);
+    let first_id = push_task(&sandboxes[0], "first");
+    let second_id = push_task(&sandboxes[1], "second");
+    for _ in 0..2 {
+        host.leaf.run_json(&["reclone"]);
+    }
+    restore_hubs(&host.cluster);
+    sandboxes[0].run_json("push");
+    assert!(is_on_hub(&host, &first_id));
+    host.leaf.run_json(&["push"]);
+    assert!(is_on_hub(&host, &second_id));
+}
+
+#[test]
+fn the_lost_commits_of_a_removed_tree_are_named_kept_by_reclones_and_sent_under_a_given_token() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let [removed, next_path] = ["removed", "next"].map(|name| host.create_token(name, &[]));
+    let token_path = host.create_token("host", &[]);
+    create_backup(&host.cluster);
+    let add_tree = |token_path: &str| {
+        (host.leaf).run_json(&[
+            "worktree",
+            "add",
+            "--mount",
+            "../tree",
+            "--token-file",
+            token_path,
+        ]);
+        Sandbox {
+            directory: host.cluster.get_root().join("tree"),
+            uid: None,
+            mounts: Vec::new(),
+        }
+    };
+    let sandbox = add_tree(&removed);
+    let first_id = push_task(&sandbox, "task");
+    let second_id = sandbox.commit_file("second", "2", "--land");
+    host.remove_sandbox(&sandbox, &[]).expect_success();
+    // This tree gets the number of the removed one's identity.
+    let next = add_tree(&next_path);
+    host.leaf.run_json(&["push"]);
+    next.run_json(&format!("checkout {first_id}~1"));
+
+    restore_hubs(&host.cluster);
+    host.leaf.run_json(&["pull"]);
+    next.run_json("push");
+    let error = (host.leaf.try_json(&["push"])).expect_error(1, "invalid_state");
+    assert!(
+        error["unpushed"]
+            .as_array()
+            .unwrap()
+            .contains(&json!(second_id)),
+        "{error}"
+    );
+    assert_ne!(count_unacknowledged_writes(&host), 0);
+    for _ in 0..2 {
+        host.leaf.run_json(&["reclone"]);
+    }
+    expect_unpushed(&host, &[&first_id, &second_id]);
+    assert!(!is_on_hub(&host, &first_id));
+
+    host.leaf.run_json(&["push", "--token-file", &token_path]);
+    let arguments = ["cat", &second_id, "task", "--hub=hub-2"];
+    assert_eq!(host.remote.run(&arguments).expect_success(), "task\n");
+    assert_eq!(count_unacknowledged_writes(&host), 0);
+}
+
+#[test]
+fn a_refused_commit_does_not_keep_a_full_leaf_from_repairing_restored_hubs() {
+    let Some(host) = Host::start() else { return };
+    let refused = host.add_sandbox_with("refused", &["--read-only"], None);
+    let refused_id = refused.commit_file("file", "refused", "--branch refused");
+    let token = std::fs::read_to_string(host.create_token("writer", &[])).unwrap();
+    host.leaf.run_json(&["daemon", "stop"]);
+    let config = host.leaf.read_file(".weir/config.toml");
+    host.leaf.write_file(
+        ".weir/config.toml",
+        format!("token = {:?}\n{config}", token.trim()),
+    );
+    host.leaf.run_json(&["daemon", "start"]);
+    create_backup(&host.cluster);
+    host.remote.write_file("other", "1");
+    let id = host.remote.commit_and_push("Other");
+    host.leaf.run_json(&["wait", &id]);
+    host.remote.run_json(&["daemon", "stop"]);
+
+    restore_hubs(&host.cluster);
+    let reader = host.cluster.clone_agent("reader", &["--no-checkout"]);
+    reader.run_json(&["--timeout=90", "wait", &id]);
+    assert!(!is_on_hub(&host, &refused_id));
+}
+
+#[test]
+fn the_push_of_a_confined_token_ends_if_the_hubs_have_lost_a_parent_that_it_may_not_supply() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let sandbox = host.add_sandbox_with("agent", &["--branch", "task*"], None);
+    create_backup(&host.cluster);
+    host.remote.write_file("other", "1");
+    host.remote.commit_and_push("Other");
+    host.remote.run_json(&["daemon", "stop"]);
+    sandbox.run_script("weir pull; weir checkout main");
+    push_task(&sandbox, "task");
+
+    restore_hubs(&host.cluster);
+    (sandbox.try_json("--timeout=60 push")).expect_error(1, "history_missing");
+    sandbox.run_script("weir pull; weir checkout main");
+    push_task(&sandbox, "task2");
+    sandbox.run_json("push");
+    host.leaf.run_json(&["push"]);
+}
+
+#[test]
+fn a_close_that_the_hubs_refuse_changes_no_head_and_no_landing_of_another_tree() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let reader = host.add_sandbox_with("reader", &["--read-only"], None);
+    let [first, second] = ["first", "second"].map(|name| host.add_sandbox(name));
+    let close_in_reader = |id: &str| {
+        reader.run_json(&format!("wait {id}"));
+        (reader.try_json(&format!("close {id} --push"))).expect_error(1, "forbidden");
+    };
+    push_task(&first, "team");
+    second.run_json("checkout team");
+    second.commit_file("second", "2", "--push");
+    let first_id = first.commit_file("first", "1", "--push");
+    close_in_reader(&first_id);
+    assert_eq!(second.run_json("checkout team")["id"], first_id);
+    second.run_json("merge --all-heads");
+    second.run_script("test -e first -a -e second");
+    second.run_json("checkout main");
+
+    let fork_id = second.commit_file("fork", "3", "");
+    close_in_reader(&fork_id);
+    let heads = second.run_json("heads --branch main");
+    assert_eq!(heads["leaves"][1]["id"], fork_id, "{heads}");
+    assert_eq!(second.run_json("status")["unlanded"][0]["id"], fork_id);
+    assert_eq!(second.run_json("push")["landed"], true);
+}
+
+#[test]
+fn a_tree_reports_a_lost_landing_whose_commit_a_reclone_has_dropped() {
+    let Some(host) = Host::start() else { return };
+    let agent = host.cluster.clone_agent("agent", &SCOPE);
+    host.remote.write_file("one", "1");
+    host.remote.commit_and_push("One");
+    host.remote.run_json(&["daemon", "stop"]);
+    host.leaf.run_json(&["daemon", "stop"]);
+    create_backup(&host.cluster);
+    agent.write_file("two", "2");
+    let id = agent.commit_and_push("Two");
+    agent.run_json(&["checkout", "main"]);
+    agent.run_json(&["reclone"]);
+
+    restore_hubs(&host.cluster);
+    agent.run_json(&["pull"]);
+    assert_eq!(agent.run_json(&["status"])["unlanded"][0]["id"], id);
+    let error = agent.try_json(&["push"]).expect_error(1, "history_missing");
+    assert_eq!(error["lost"], json!([id]));
+    agent.run_json(&["push"]);
+}
