@@ -99,6 +99,7 @@ pub(crate) fn render_metrics(
     status: Status,
     store: &Store,
     stages: &StageMetrics,
+    (running_job_count, queued_job_count): (usize, usize),
     is_stalled: bool,
 ) -> String {
     let oldest_arrival_time = store
@@ -112,6 +113,8 @@ pub(crate) fn render_metrics(
         oldest_deferred_age_seconds: oldest_arrival_time
             .map_or(0, |time| get_unix_time().saturating_sub(time)),
         stages: stages.clone(),
+        running_job_count,
+        queued_job_count,
         is_stalled,
     }));
     encode_registry(&registry)
@@ -138,6 +141,8 @@ struct Snapshot {
     store: StoreStatus,
     oldest_deferred_age_seconds: u64,
     stages: StageMetrics,
+    running_job_count: usize,
+    queued_job_count: usize,
     is_stalled: bool,
 }
 
@@ -199,6 +204,16 @@ impl Snapshot {
                 "subscribers",
                 "Clients that follow the feed",
                 status.subscriber_count,
+            ),
+            (
+                "running_client_jobs",
+                "Fetches, queries and verifications that have a thread",
+                self.running_job_count as u64,
+            ),
+            (
+                "queued_client_jobs",
+                "Those that wait for one",
+                self.queued_job_count as u64,
             ),
             (
                 "unacknowledged_pushes",
@@ -279,6 +294,11 @@ impl Snapshot {
                 "throttle_timeouts",
                 "Requests of such clients that were refused",
                 stages.fairness.refused_requests.get(),
+            ),
+            (
+                "shed_queries",
+                "Queries that were refused because the hub's queue was too long",
+                stages.fairness.shed_queries.get(),
             ),
             (
                 "failed_handshakes",

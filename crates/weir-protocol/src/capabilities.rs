@@ -132,6 +132,9 @@ impl Message {
                 DeltaTarget::Manifest(_) | DeltaTarget::Files(_) => Capabilities::NONE,
             },
             Self::AttributedArtifacts { .. } => Capabilities::RELEASE_0_6,
+            Self::FindOptionalMergeBases { .. }
+            | Self::QueryRefused { .. }
+            | Self::CancelQuery { .. } => Capabilities::RELEASE_0_7,
             // A signed record of a new form exists only in a finalized cluster, whose hubs all understand it.
             Self::AdminRecords(_)
             | Self::Hello(_)

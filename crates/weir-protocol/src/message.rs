@@ -169,6 +169,12 @@ pub enum Message {
         request_ids: Vec<u64>,
         references: Vec<Reference>,
     },
+    /// As a [`Message::List`] of [`ListingQuery::MergeBases`], for a client that can do without the answer.
+    FindOptionalMergeBases { request_id: u64, heads: [Id; 2] },
+    /// Answers a [`Message::FindOptionalMergeBases`] for which the hub is too busy.
+    QueryRefused { request_id: u64 },
+    /// Withdraws a query for merge bases. An answer may already be on its way.
+    CancelQuery { request_id: u64 },
 }
 
 /// What a node can do at present. The discriminants are part of the wire format.

@@ -238,6 +238,9 @@ pub enum Request {
     ListBranchRecords { branch: Option<String> },
     /// Scoped leaf: replies [`Response::MergeBases`] with a hub's answer for two pushed manifests.
     FindMergeBases { heads: [Id; 2] },
+    /// As [`Request::FindMergeBases`], for a caller that can do without the answer. An overloaded hub makes it fail at
+    /// once, with a retryable error.
+    FindOptionalMergeBases { heads: [Id; 2] },
     /// Leaf: runs `request` for `identity`. A write, a wait for acknowledgements and a request to the consensus group
     /// that changes something then use its outbox and its token (I16).
     AsIdentity {

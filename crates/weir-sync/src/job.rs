@@ -4,6 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use weir_format::{Batch, Id, Lane};
+use weir_store::disk::Cancellation;
 use weir_store::{FlushResult, JobResult, StoreError, VerifiedRecords};
 
 use crate::hub::{BranchJobOutput, HubOutput};
@@ -15,7 +16,10 @@ use crate::{ConnectionId, Message};
 /// Work that blocks on the disk.
 pub struct Job {
     kind: JobKind,
+    pub(crate) class: Option<JobClass>,
     pub(crate) requester: Option<ConnectionId>,
+    /// If set, the driver may refuse the job, which then runs with this flag set and returns at once.
+    pub(crate) refusal: Option<Cancellation>,
     work: Box<dyn FnOnce() -> Output + Send>,
 }
 
@@ -30,6 +34,35 @@ pub enum JobKind {
     Background,
 }
 
+/// The kinds of work that a hub does for its clients, in order of priority. Each has a queue of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobClass {
+    /// A fetch, a page of a listing, or the verification of a small push.
+    Fetch,
+    /// A step of an HTTP request.
+    HttpRequest,
+    /// The first attempt at merge bases, which has a budget of lookups.
+    Query,
+    /// A clone, a read for a feed that is behind, or the verification of a large push.
+    Transfer,
+    /// A diff or a search over HTTP.
+    HttpQuery,
+    /// Merge bases that have exceeded their budget.
+    LongQuery,
+}
+
+impl JobClass {
+    /// In order of priority.
+    pub const ALL: [Self; 6] = [
+        Self::Fetch,
+        Self::HttpRequest,
+        Self::Query,
+        Self::Transfer,
+        Self::HttpQuery,
+        Self::LongQuery,
+    ];
+}
+
 /// The result of a [`Job`].
 #[derive(Debug)]
 pub struct JobOutput(pub(crate) Output);
@@ -39,6 +72,8 @@ pub(crate) enum Output {
     Flushed(FlushResult),
     Maintained(JobResult),
     ClosuresPreloaded,
+    /// The connection that alone waited for the job has closed.
+    Cancelled,
     Branch(BranchJobOutput),
     /// Waiting batches were verified again, after a delta base arrived.
     BatchesVerified(crate::replication::Reverification),
@@ -96,7 +131,9 @@ impl Job {
     pub(crate) fn new(kind: JobKind, work: impl FnOnce() -> Output + Send + 'static) -> Self {
         Self {
             kind,
+            class: None,
             requester: None,
+            refusal: None,
             work: Box::new(work),
         }
     }
@@ -104,6 +141,11 @@ impl Job {
     /// The kind of the job.
     pub fn kind(&self) -> JobKind {
         self.kind
+    }
+
+    /// The class of a background job that a hub runs for its clients. The driver bounds those.
+    pub fn class(&self) -> Option<JobClass> {
+        self.class
     }
 
     /// The connection that alone waits for the job, and whose share of the hub it counts towards.
@@ -114,6 +156,17 @@ impl Job {
     /// Whether this is a flush, whose latency matters most.
     pub fn is_flush(&self) -> bool {
         self.kind != JobKind::Background
+    }
+
+    /// Whether the driver may call [`Self::refuse`] instead of [`Self::run`], when it is overloaded.
+    pub fn is_optional(&self) -> bool {
+        self.refusal.is_some()
+    }
+
+    /// Returns at once, with an output that says that the work was not done. The job must be optional.
+    pub fn refuse(self) -> JobOutput {
+        self.refusal.as_ref().expect("the job is optional").cancel();
+        self.run()
     }
 
     /// Does the work.

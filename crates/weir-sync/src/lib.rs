@@ -29,7 +29,7 @@ pub use driver::{
 pub use hub::Hub;
 pub use identity::{Identity, IdentityStatus};
 pub use inbound::{Inbound, ParsedFrame};
-pub use job::{Job, JobKind, JobOutput};
+pub use job::{Job, JobClass, JobKind, JobOutput};
 pub use leaf::{
     EpochBoundary, Leaf, SandboxCommit, list_inherited_commits, list_sandbox_commits,
     list_unresolvable_commits, list_written_identities, load_membership,

@@ -105,6 +105,8 @@ pub struct Tuning {
     pub min_jump_file_count: usize,
     /// How many of its manifests a hub must have shown since the newest that a leaf has, to take its fetch for a jump.
     pub min_jump_manifest_count: u64,
+    /// The lookups in the store's index after which a query for merge bases counts as long: a few milliseconds.
+    pub max_short_query_lookup_count: u64,
     /// The unconfirmed bytes that may be in flight on one connection.
     pub window_bytes: PerLane<usize>,
     /// A push of more than this travels in the bulk lane, and so does the rest of a burst of large writes on a leaf.
@@ -152,6 +154,7 @@ impl Default for Tuning {
             max_skipped_baseline_entry_count: 256,
             min_jump_file_count: 128,
             min_jump_manifest_count: 8192,
+            max_short_query_lookup_count: 2048,
             window_bytes: [4 << 20, 24 << 20],
             bulk_threshold_bytes: 1 << 20,
             min_bulk_rate: 8e6,

@@ -1,10 +1,11 @@
 //! What handlers share: the hub, the queries, and the limits on threads and memory.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use tokio::task::JoinError;
 use weir_format::limits::{MAX_BUFFERED_BODY_BYTES, MAX_WAIT_SECONDS};
 use weir_format::{Id, Pusher, Record};
@@ -12,17 +13,14 @@ use weir_history::History;
 use weir_lib::{ApiError, ApiResult, ErrorCode, HubStatus, LocalQueries};
 use weir_node::frame_memory::FrameMemory;
 use weir_node::{HubHandle, NodeError};
-use weir_sync::{NodeState, Token};
+use weir_store::disk::Cancellation;
+use weir_sync::{JobClass, NodeState, Token};
 
 use super::access::Caller;
 use super::content::LayoutCache;
 use super::request::create_input_error;
 use super::response::{HttpResult, create_json_response};
 
-/// How many threads of the runtime's blocking pool HTTP requests may occupy. The hub's own jobs need the rest.
-const BLOCKING_THREAD_COUNT: usize = 64;
-/// How many of those may compute a diff or search the history, which can take seconds and 200 MB.
-const LONG_QUERY_THREAD_COUNT: usize = 4;
 /// How long a group of records may wait for its acknowledgement.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -33,8 +31,6 @@ pub(super) struct ServerContext(Arc<ServerState>);
 struct ServerState {
     hub: HubHandle,
     queries: LocalQueries,
-    blocking_threads: Arc<Semaphore>,
-    long_query_threads: Arc<Semaphore>,
     body_memory: FrameMemory,
     chunk_layouts: LayoutCache,
 }
@@ -45,8 +41,6 @@ impl ServerContext {
         Self(Arc::new(ServerState {
             queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
             hub,
-            blocking_threads: Arc::new(Semaphore::new(BLOCKING_THREAD_COUNT)),
-            long_query_threads: Arc::new(Semaphore::new(LONG_QUERY_THREAD_COUNT)),
             body_memory: FrameMemory::new(MAX_BUFFERED_BODY_BYTES),
             chunk_layouts: LayoutCache::default(),
         }))
@@ -61,42 +55,50 @@ impl ServerContext {
         &self,
         work: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let job_permit = super::fairness::admit_job().await;
-        let permit = self
-            .0
-            .blocking_threads
-            .clone()
-            .acquire_owned()
-            .await
-            .expect("the semaphore is never closed");
-        let context = self.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            let queries = &context.0.queries;
-            let job = || {
-                queries
-                    .store()
-                    .with_priority(weir_store::Priority::Interactive, || work(queries))
-            };
-            match job_permit {
-                Some(job_permit) => job_permit.run_job(job),
-                None => job(),
-            }
-        });
-        task.await.map_err(convert_join_error)?
+        self.run_job(JobClass::HttpRequest, work).await
     }
 
-    /// As [`ServerContext::run_blocking`], on only a few threads, so that reads and writes keep the rest.
+    /// As [`ServerContext::run_blocking`], for a diff or a search of the history, which can take seconds and 200 MB.
     pub(super) async fn run_long_query<T: Send + 'static>(
         &self,
         query: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let permit = self.0.long_query_threads.clone().acquire_owned().await;
-        self.run_blocking(move |queries| {
-            let _permit = permit;
-            query(queries)
-        })
-        .await
+        self.hub().admit_query(JobClass::HttpQuery)?;
+        self.run_job(JobClass::HttpQuery, query).await
+    }
+
+    /// Dropping the future ends `work` at its next read of the store.
+    async fn run_job<T: Send + 'static>(
+        &self,
+        class: JobClass,
+        work: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let job_permit = super::fairness::admit_job().await;
+        let guard = CancellationGuard::default();
+        let (context, cancellation) = (self.clone(), guard.0.clone());
+        let (sender, receiver) = oneshot::channel();
+        self.hub().spawn_job(class, move || {
+            let queries = &context.0.queries;
+            let read = || {
+                queries
+                    .store()
+                    .with_priority(weir_store::Priority::Interactive, || work(queries))
+            };
+            let job = || cancellation.run_reads(u64::MAX, read);
+            let result = catch_unwind(AssertUnwindSafe(|| match job_permit {
+                Some(job_permit) => job_permit.run_job(job),
+                None => job(),
+            }));
+            drop(sender.send(result));
+        });
+        match receiver.await {
+            Ok(Ok(Ok(result))) => result,
+            Ok(Err(_)) => Err(ApiError::new(
+                ErrorCode::Internal,
+                "the request's job panicked; the hub's log has the cause",
+            )),
+            Ok(Ok(Err(_))) | Err(_) => Err(NodeError::Stopped.into()),
+        }
     }
 
     /// Runs `query` and serializes its result, both off the runtime's threads.
@@ -104,6 +106,7 @@ impl ServerContext {
         &self,
         query: impl FnOnce(&LocalQueries) -> ApiResult<T> + Send + 'static,
     ) -> HttpResult {
+        (self.hub().admit_query(JobClass::HttpRequest)).map_err(ApiError::from)?;
         Ok(self
             .run_blocking(|queries| Ok(create_json_response(&query(queries)?)))
             .await?)
@@ -230,6 +233,16 @@ impl ServerContext {
                 }
                 error => error.into(),
             })
+    }
+}
+
+/// Cancels a job when its request is dropped, as it is when the client closes the connection.
+#[derive(Default)]
+struct CancellationGuard(Cancellation);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.cancel();
     }
 }
 

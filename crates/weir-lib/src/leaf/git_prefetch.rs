@@ -143,7 +143,8 @@ impl Prefetch {
             }
             Err(_) => Some((
                 heads,
-                self.node.begin_request(Request::FindMergeBases { heads }),
+                self.node
+                    .begin_request(Request::FindOptionalMergeBases { heads }),
             )),
         }
     }

@@ -310,7 +310,7 @@ pub(crate) fn find_merge_bases(heads: [Id; 2], deadline: Instant, leaf: &Leaf) -
         && !leaf.is_stopping()
         && let Ok(Response::MergeBases(bases)) = leaf
             .node
-            .begin_request(Request::FindMergeBases { heads })
+            .begin_request(Request::FindOptionalMergeBases { heads })
             .wait(timeout)
     {
         return Some(bases);

@@ -120,8 +120,12 @@ impl DriverHandle {
         certified_hub: Option<String>,
     ) {
         let id = self.allocate_inbound_id();
-        let (connection, handle) = Connection::new(self.clone(), id, certified_hub.is_none());
-        self.send_event(Event::Accepted {
+        let driver = match certified_hub {
+            Some(_) => self.clone(),
+            None => self.create_client_handle(),
+        };
+        let (connection, handle) = Connection::new(driver, id, certified_hub.is_none());
+        connection.driver.send_event(Event::Accepted {
             connection: id,
             certified_hub,
             handle,

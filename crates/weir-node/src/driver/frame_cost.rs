@@ -23,6 +23,7 @@ pub(super) fn estimate_request_cost(frame: &ParsedFrame, lane: Lane) -> Option<D
         Message::Progress(_)
         | Message::Ping { .. }
         | Message::Pace { .. }
+        | Message::CancelQuery { .. }
         | Message::Artifacts { .. }
         | Message::AttributedArtifacts { .. } => None,
         Message::Push { .. } => {

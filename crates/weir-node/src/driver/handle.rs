@@ -6,13 +6,14 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use weir_format::limits::{MAX_CLIENT_FRAME_MEMORY_BYTES, MAX_FRAME_BYTES};
 use weir_store::Store;
 use weir_sync::{
     ConnectionId, HubAddress, Identity, Input, Request, Response, SharedState, Status, SyncError,
 };
 
+use super::event_queue::EventSenders;
 use super::frame_memory::FrameMemory;
 use super::stall::StallTimer;
 use super::{Callback, Event, StopReason};
@@ -22,12 +23,19 @@ use crate::metrics::StageMetrics;
 
 /// A cloneable handle to a driver.
 #[derive(Clone)]
-pub(crate) struct DriverHandle(Arc<DriverHandleInner>);
+pub(crate) struct DriverHandle(Arc<DriverHandleInner>, EventSource);
+
+/// Selects the queue of a handle's events. Events in different queues may overtake each other.
+#[derive(Clone, Copy)]
+enum EventSource {
+    Internal,
+    Client,
+}
 
 struct DriverHandleInner {
     store: Store,
     shared: SharedState,
-    events: mpsc::UnboundedSender<Event>,
+    events: EventSenders,
     metrics: StageMetrics,
     scheduler: Arc<FairScheduler>,
     client_frame_memory: FrameMemory,
@@ -42,13 +50,9 @@ struct DriverHandleInner {
 }
 
 impl DriverHandle {
-    pub(super) fn new(
-        store: Store,
-        shared: SharedState,
-        events: mpsc::UnboundedSender<Event>,
-    ) -> Self {
+    pub(super) fn new(store: Store, shared: SharedState, events: EventSenders) -> Self {
         let metrics = StageMetrics::default();
-        Self(Arc::new(DriverHandleInner {
+        let inner = DriverHandleInner {
             visible_count: watch::Sender::new(store.get_visible_count()),
             store,
             shared,
@@ -65,7 +69,13 @@ impl DriverHandle {
             next_id: AtomicU64::new(0),
             stop_reason: watch::Sender::new(None),
             learned_hubs: Mutex::new(None),
-        }))
+        };
+        Self(Arc::new(inner), EventSource::Internal)
+    }
+
+    /// Returns a handle whose events wait behind those of peers and of the node itself.
+    pub(super) fn create_client_handle(&self) -> Self {
+        Self(self.0.clone(), EventSource::Client)
     }
 
     pub(crate) fn store(&self) -> &Store {
@@ -189,7 +199,10 @@ impl DriverHandle {
 
     /// After a stop the event is dropped, which fails its callback's receiver.
     pub(super) fn send_event(&self, event: Event) {
-        let _ = self.0.events.send(event);
+        let _ = match self.1 {
+            EventSource::Internal => self.0.events.internal.send(event),
+            EventSource::Client => self.0.events.client.send(event),
+        };
     }
 
     pub(super) fn send_input(&self, input: Input) {

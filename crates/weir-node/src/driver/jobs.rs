@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use weir_sync::{Input, Job, JobKind};
+use weir_sync::{Input, Job, JobClass, JobKind};
 
 use super::{DriverHandle, Event, StopReason};
 use crate::error::{IoContext, NodeError};
@@ -47,25 +47,36 @@ impl JobRunner {
         })
     }
 
-    /// A job for a `client` waits while that is over its share.
     pub(crate) fn start_job(&mut self, job: Job, client: Option<Arc<Client>>) {
         self.running_count += 1;
+        if let Some(class) = job.class() {
+            return self.start_client_job(class, job, client);
+        }
         let flushes = match job.kind() {
             JobKind::StoreFlush => &self.store_flushes,
             JobKind::TipLogFlush => self.tip_log_flushes.as_ref().expect("the node is a hub"),
             JobKind::Background => {
                 let handle = self.handle.clone();
-                let run = move || run_job(&handle, job, Stage::BackgroundJob);
-                match client {
-                    None => drop(tokio::task::spawn_blocking(run)),
-                    Some(client) => client.spawn_job(run),
-                }
+                tokio::task::spawn_blocking(move || run_job(&handle, job, Stage::BackgroundJob));
                 return;
             }
         };
         flushes
             .send(job)
             .expect("a flush thread runs until its sender is dropped");
+    }
+
+    /// The job waits while its `client` is over its share, and then for its turn in `class`.
+    fn start_client_job(&self, class: JobClass, job: Job, client: Option<Arc<Client>>) {
+        let (handle, scheduler) = (self.handle.create_client_handle(), self.handle.scheduler());
+        if job.is_optional() && scheduler.should_shed_query(class) {
+            return handle.send_input(Input::JobFinished(job.refuse()));
+        }
+        let run = move || run_job(&handle, job, Stage::BackgroundJob);
+        match client {
+            None => scheduler.job_threads.spawn_job(class, run),
+            Some(client) => client.spawn_job(class, run),
+        }
     }
 
     pub(crate) fn count_finished_job(&mut self) {

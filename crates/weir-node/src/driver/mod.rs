@@ -7,10 +7,12 @@
 
 mod connection;
 mod dialer;
+mod event_queue;
 mod frame_cost;
 pub mod frame_memory;
 mod handle;
 mod jobs;
+pub(crate) mod peer_runtime;
 mod receive;
 mod send_queue;
 mod stall;
@@ -21,7 +23,6 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::mpsc;
 use weir_sync::{
     Action, ConnectionId, Input, LogLevel, Request, Response, StateMachine, Status, StopCause,
     SyncError,
@@ -31,16 +32,14 @@ pub(crate) use dialer::Dialer;
 pub(crate) use handle::DriverHandle;
 pub use handle::PendingRequest;
 
-use crate::error::NodeError;
+use crate::error::{IoContext, NodeError};
 use crate::hub::position::PositionSink;
 use crate::metrics::Stage;
 use connection::ConnectionHandle;
+use event_queue::EventQueue;
 use jobs::JobRunner;
 use receive::ReceivePermit;
 use thread::spawn_on_thread;
-
-/// Bounds the delay that a backlog of events adds to the first one's actions.
-const MAX_EVENTS_PER_POLL: usize = 512;
 
 /// Why a node stopped.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,15 +85,21 @@ pub(crate) fn start_driver(
     dialer: Dialer,
     position_sink: Option<PositionSink>,
 ) -> Result<DriverHandle, NodeError> {
-    let (event_sender, events) = mpsc::unbounded_channel();
+    let (event_senders, events) = EventQueue::new();
     let handle = DriverHandle::new(
         machine.store().clone(),
         machine.shared().clone(),
-        event_sender,
+        event_senders,
     );
     let runtime = Handle::current();
+    let dialing_runtime = match position_sink {
+        Some(_) => peer_runtime::get_peer_runtime()
+            .with_operation(|| "start the threads of the peers' connections".into())?,
+        None => &runtime,
+    };
     let driver = Driver {
         runtime: runtime.clone(),
+        dialing_runtime: dialing_runtime.clone(),
         machine,
         start_time,
         unix_time: 0,
@@ -129,8 +134,10 @@ pub fn get_unix_time() -> u64 {
 }
 
 struct Driver<M> {
-    /// Runs the connections and the background jobs.
+    /// Runs the background jobs.
     runtime: Handle,
+    /// Runs the outbound connections.
+    dialing_runtime: Handle,
     machine: M,
     start_time: Instant,
     /// The wall clock as the state machine last heard it.
@@ -151,7 +158,7 @@ struct Driver<M> {
 }
 
 impl<M: StateMachine> Driver<M> {
-    async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) -> StopReason {
+    async fn run(mut self, mut events: EventQueue) -> StopReason {
         let mut received = Vec::new();
         let mut actions = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
@@ -170,16 +177,14 @@ impl<M: StateMachine> Driver<M> {
                 if reason == StopReason::Panicked || self.jobs.is_idle() {
                     return reason;
                 }
-                events.recv_many(&mut received, MAX_EVENTS_PER_POLL).await;
+                events.receive_events(&mut received).await;
                 continue;
             }
             let timeout = self.machine.get_next_timeout();
             if timeout <= self.start_time.elapsed() {
                 // The timer would round this up to the next millisecond.
                 tokio::task::yield_now().await;
-                received.extend(
-                    std::iter::from_fn(|| events.try_recv().ok()).take(MAX_EVENTS_PER_POLL),
-                );
+                events.take_events(&mut received);
                 continue;
             }
             let deadline = self
@@ -192,7 +197,7 @@ impl<M: StateMachine> Driver<M> {
             }
             tokio::select! {
                 biased;
-                _ = events.recv_many(&mut received, MAX_EVENTS_PER_POLL) => {}
+                () = events.receive_events(&mut received) => {}
                 () = &mut timer, if deadline.is_some() => {}
             }
         }
@@ -242,7 +247,7 @@ impl<M: StateMachine> Driver<M> {
     }
 
     /// Writes the new frames on this thread for as long as it has no other work, and leaves the rest to the tasks.
-    fn start_writes(&mut self, events: &mpsc::UnboundedReceiver<Event>) {
+    fn start_writes(&mut self, events: &EventQueue) {
         let timeout = self.machine.get_next_timeout();
         for queue in self.unwritten_queues.drain(..) {
             if events.is_empty() && timeout > self.start_time.elapsed() {
@@ -312,6 +317,7 @@ impl<M: StateMachine> Driver<M> {
                 connection,
                 endpoint,
             } => {
+                let _runtime_guard = self.dialing_runtime.enter();
                 let handle =
                     self.dialer
                         .clone()

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::io::AsyncRead;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use weir_format::Lane;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_HELLO_BYTES};
-use weir_sync::{ConnectionId, Inbound, Input, Message, ParsedFrame, SyncError};
+use weir_sync::{ConnectionId, Inbound, Input, JobClass, Message, ParsedFrame, SyncError};
 
 use super::connection::ClientCell;
 use super::frame_cost::estimate_request_cost;
@@ -314,12 +314,21 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
             }
         }
         let store = self.driver.store().clone();
-        let mut task = pin!(tokio::task::spawn_blocking(move || Inbound::verify_frames(
-            &store, frames
-        )));
+        let (sender, mut task) = oneshot::channel();
+        let verify = move || {
+            if !sender.is_closed() {
+                drop(sender.send(Inbound::verify_frames(&store, frames)));
+            }
+        };
+        let job_threads = &self.driver.scheduler().job_threads;
+        match (&self.client, self.lane) {
+            (None, _) => drop(tokio::task::spawn_blocking(verify)),
+            (Some(_), Lane::Small) => job_threads.spawn_job(JobClass::Fetch, verify),
+            (Some(_), Lane::Bulk) => job_threads.spawn_job(JobClass::Transfer, verify),
+        }
         loop {
             match tokio::time::timeout(PROGRESS_INTERVAL, &mut task).await {
-                Ok(result) => return Ok(result?),
+                Ok(result) => return result.map_err(io::Error::other),
                 Err(_) => self.driver.send_input(Input::Receiving {
                     connection: self.connection,
                 }),
@@ -339,12 +348,12 @@ async fn acquire_bytes(semaphore: &Arc<Semaphore>, byte_count: usize) -> OwnedSe
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncWriteExt;
-    use tokio::sync::mpsc;
     use weir_format::{Artifact, Batch, Kind, Origin, Record};
     use weir_store::disk::MemoryDisk;
     use weir_store::{StoreOptions, StoreWriter};
 
     use super::*;
+    use crate::driver::event_queue::EventQueue;
 
     fn make_version(blob_bytes: usize, version: u64) -> Artifact {
         let content = [&vec![7; blob_bytes][..], &version.to_le_bytes()].concat();
@@ -377,21 +386,26 @@ mod tests {
     }
 
     async fn describe_frames_for_store(bytes: &[u8], store: &weir_store::Store) -> Vec<String> {
-        let (event_sender, mut events) = mpsc::unbounded_channel();
-        let driver = DriverHandle::new(store.clone(), Default::default(), event_sender);
+        let (event_senders, mut queue) = EventQueue::new();
+        let driver = DriverHandle::new(store.clone(), Default::default(), event_senders);
         let (mut sender, stream) = tokio::io::duplex(bytes.len());
         sender.write_all(bytes).await.unwrap();
         drop(sender);
         let receive =
             async move { receive_frames(&driver, ConnectionId::Outbound(1), None, stream).await };
         let collect = async {
-            let mut descriptions = Vec::new();
-            while let Some(event) = events.recv().await {
-                if let Event::Frame { input, .. } = event {
-                    descriptions.push(format!("{input:?}"));
+            let (mut descriptions, mut events) = (Vec::new(), Vec::new());
+            loop {
+                queue.receive_events(&mut events).await;
+                if events.is_empty() {
+                    return descriptions;
+                }
+                for event in events.drain(..) {
+                    if let Event::Frame { input, .. } = event {
+                        descriptions.push(format!("{input:?}"));
+                    }
                 }
             }
-            descriptions
         };
         let (error, descriptions) = tokio::join!(receive, collect);
         assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);

@@ -1,78 +1,324 @@
-//! The threads of the clients' jobs (journal/design/ten-times-the-agents.md).
+//! Bounds the jobs that a hub runs for its clients (journal/design/hub-admission.md).
 //!
-//! The allowances of a thousand clients add up to far more than a hub's cores. At one priority, their jobs would leave
-//! the state machine, the connections and the flushes each the share of one job. A limit on the running jobs would make
-//! all wait for those that wait for the disk, so the excess jobs start at once too, at a lower priority.
+//! About as many are runnable as there are cores, so the state machine, the connections and the flushes keep their
+//! share, and a lock that a job holds is soon released. A job that is blocked, as on the disk, does not count. While jobs
+//! are queued, a monitor reads the state of each running job's thread to find those.
 
-use std::sync::{Arc, LazyLock};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use rustix::process::Pid;
+use weir_sync::JobClass;
 
-/// On fewer cores, this many jobs still have the normal priority.
-const MIN_NORMAL_JOB_COUNT: usize = 4;
-/// A thread with this much more niceness has about a tenth of the weight.
-const NICE_INCREMENT: i32 = 10;
+/// How often the monitor looks for blocked jobs.
+const MONITOR_INTERVAL: Duration = Duration::from_millis(2);
+/// Optional queries are refused while a fetch or a query has been queued for this long.
+const MAX_QUERY_DELAY: Duration = Duration::from_millis(250);
+/// HTTP queries are refused while one of their class has been queued for this long.
+const MAX_HTTP_DELAY: Duration = Duration::from_secs(2);
 
-/// Only its blocking pool is used. Without privilege a thread cannot regain its priority, so no other pool can lend one.
-static LOW_PRIORITY_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_current_thread()
-        .thread_name("weir-excess-job")
-        // On Linux this affects only the calling thread. If it fails, the jobs keep the normal priority.
-        .on_thread_start(|| _ = rustix::process::nice(NICE_INCREMENT))
-        .build()
-        .expect("a runtime without sockets needs no system resource")
-});
+type Work = Box<dyn FnOnce() + Send>;
 
-pub(super) struct JobThreads {
-    normal_permits: Arc<Semaphore>,
+/// How many jobs of one class may run.
+struct ClassLimits {
+    /// This many may be runnable whatever the other classes do, so none starves.
+    reserved_count: usize,
+    /// More may be runnable while a core is free.
+    max_runnable_count: usize,
+    /// Includes the blocked ones, and so bounds the memory. The sum over all classes leaves most of the 512 threads of
+    /// tokio's blocking pool to the hub's own jobs.
+    max_running_count: usize,
+}
+
+impl ClassLimits {
+    fn new(class: JobClass, core_count: usize) -> Self {
+        let half_count = (core_count / 2).clamp(1, 8);
+        let (reserved_count, max_runnable_count, max_running_count) = match class {
+            JobClass::Fetch | JobClass::HttpRequest => (2, core_count, 64),
+            JobClass::Query => (1, core_count, 32),
+            JobClass::Transfer => (1, core_count, 32),
+            // Each can take 200 MB.
+            JobClass::HttpQuery => (2, half_count, 4),
+            JobClass::LongQuery => (1, half_count, half_count),
+        };
+        Self {
+            reserved_count,
+            max_runnable_count,
+            max_running_count,
+        }
+    }
+}
+
+struct RunningJob {
+    number: u64,
+    class: JobClass,
+    /// `None` until its thread has started.
+    thread_id: Option<Pid>,
+    is_blocked: bool,
+}
+
+#[derive(Default)]
+struct State {
+    /// For each class, the jobs with the time at which they were queued, oldest first.
+    queues: [VecDeque<(Instant, Work)>; JobClass::ALL.len()],
+    running_jobs: Vec<RunningJob>,
+    started_count: u64,
+    has_monitor: bool,
+}
+
+impl State {
+    fn may_start_job(&self, class: JobClass, core_count: usize) -> bool {
+        let count_jobs = |predicate: &dyn Fn(&RunningJob) -> bool| {
+            let jobs = self.running_jobs.iter();
+            jobs.filter(|job| predicate(job)).count()
+        };
+        let limits = ClassLimits::new(class, core_count);
+        let runnable_count = count_jobs(&|job| job.class == class && !job.is_blocked);
+        count_jobs(&|job| job.class == class) < limits.max_running_count
+            && (runnable_count < limits.reserved_count
+                || (runnable_count < limits.max_runnable_count
+                    && count_jobs(&|job| !job.is_blocked) < core_count))
+    }
+
+    /// Takes the oldest job of the first class that may start one, and counts it as running on `thread_id`.
+    fn take_job(&mut self, core_count: usize, thread_id: Option<Pid>) -> Option<(u64, Work)> {
+        let class = JobClass::ALL.into_iter().find(|&class| {
+            !self.queues[class as usize].is_empty() && self.may_start_job(class, core_count)
+        })?;
+        let (_, work) = self.queues[class as usize].pop_front()?;
+        self.started_count += 1;
+        self.running_jobs.push(RunningJob {
+            number: self.started_count,
+            class,
+            thread_id,
+            is_blocked: false,
+        });
+        Some((self.started_count, work))
+    }
+
+    fn find_job(&mut self, number: u64) -> Option<&mut RunningJob> {
+        (self.running_jobs.iter_mut()).find(|job| job.number == number)
+    }
+
+    fn count_queued_jobs(&self) -> usize {
+        self.queues.iter().map(VecDeque::len).sum()
+    }
+
+    fn get_delay(&self, class: JobClass) -> Duration {
+        let oldest = self.queues[class as usize].front();
+        oldest.map_or(Duration::ZERO, |(time, _)| time.elapsed())
+    }
+}
+
+/// Runs jobs on the blocking pool of the current runtime.
+pub(crate) struct JobThreads {
+    core_count: usize,
+    state: Mutex<State>,
 }
 
 impl JobThreads {
-    pub(super) fn new(core_count: usize) -> Self {
-        let normal_count = (core_count / 2).max(MIN_NORMAL_JOB_COUNT);
-        Self {
-            normal_permits: Arc::new(Semaphore::new(normal_count)),
+    pub(super) fn new(core_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            core_count,
+            state: Mutex::default(),
+        })
+    }
+
+    /// Starts `job` once the limits of `class` allow it.
+    pub(crate) fn spawn_job(
+        self: &Arc<Self>,
+        class: JobClass,
+        job: impl FnOnce() + Send + 'static,
+    ) {
+        self.state.lock().queues[class as usize].push_back((Instant::now(), Box::new(job)));
+        self.start_due_jobs();
+    }
+
+    /// Whether a new job of `class` would wait so long that it should be refused, if its client can handle that.
+    pub(crate) fn is_backlogged(&self, class: JobClass) -> bool {
+        let state = self.state.lock();
+        let are_fetches_late = || state.get_delay(JobClass::Fetch) >= MAX_QUERY_DELAY;
+        match class {
+            JobClass::Fetch | JobClass::Transfer => false,
+            JobClass::Query => are_fetches_late() || state.get_delay(class) >= MAX_QUERY_DELAY,
+            JobClass::LongQuery => {
+                let limits = ClassLimits::new(class, self.core_count);
+                are_fetches_late() || state.queues[class as usize].len() >= limits.max_running_count
+            }
+            JobClass::HttpRequest | JobClass::HttpQuery => state.get_delay(class) >= MAX_HTTP_DELAY,
         }
     }
 
-    /// Starts `job` on a blocking thread.
-    pub(super) fn spawn_job(&self, job: impl FnOnce() + Send + 'static) {
-        match self.normal_permits.clone().try_acquire_owned() {
-            Ok(permit) => tokio::task::spawn_blocking(|| {
-                job();
-                drop(permit);
-            }),
-            Err(_) => LOW_PRIORITY_RUNTIME.spawn_blocking(job),
-        };
+    /// Returns the numbers of running and of queued jobs.
+    pub(crate) fn count_jobs(&self) -> (usize, usize) {
+        let state = self.state.lock();
+        (state.running_jobs.len(), state.count_queued_jobs())
     }
+
+    /// Starts a thread for each job that may start, and the monitor if any remains.
+    fn start_due_jobs(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        let jobs = Vec::from_iter(std::iter::from_fn(|| state.take_job(self.core_count, None)));
+        let needs_monitor = !state.has_monitor && state.count_queued_jobs() > 0;
+        state.has_monitor |= needs_monitor;
+        drop(state);
+        for (number, work) in jobs {
+            // A runtime that is shutting down drops the closure, which frees the slot for the next job to be dropped.
+            let slot = Slot {
+                threads: self.clone(),
+                number,
+            };
+            tokio::task::spawn_blocking(move || slot.run_jobs(work));
+        }
+        if needs_monitor {
+            let threads = self.clone();
+            tokio::task::spawn_blocking(move || threads.run_monitor());
+        }
+    }
+
+    /// Starts jobs in place of the blocked ones, until none is queued.
+    fn run_monitor(self: Arc<Self>) {
+        loop {
+            std::thread::sleep(MONITOR_INTERVAL);
+            let mut state = self.state.lock();
+            if state.count_queued_jobs() == 0 {
+                state.has_monitor = false;
+                for job in &mut state.running_jobs {
+                    job.is_blocked = false;
+                }
+                return;
+            }
+            let jobs = state.running_jobs.iter();
+            let threads = Vec::from_iter(jobs.filter_map(|job| Some((job.number, job.thread_id?))));
+            drop(state);
+            for (number, thread_id) in threads {
+                let is_blocked = !is_thread_runnable(thread_id);
+                if let Some(job) = self.state.lock().find_job(number) {
+                    job.is_blocked = is_blocked;
+                }
+            }
+            self.start_due_jobs();
+        }
+    }
+}
+
+/// The entry of a job in [`State::running_jobs`]. Dropping it removes that, also after a panic.
+struct Slot {
+    threads: Arc<JobThreads>,
+    number: u64,
+}
+
+impl Slot {
+    /// Runs `work`, and then each queued job that may start in its place, which saves a thread switch.
+    fn run_jobs(mut self, mut work: Work) {
+        let thread_id = Some(rustix::thread::gettid());
+        if let Some(job) = self.threads.state.lock().find_job(self.number) {
+            job.thread_id = thread_id;
+        }
+        loop {
+            work();
+            let mut state = self.threads.state.lock();
+            state.running_jobs.retain(|job| job.number != self.number);
+            let Some(next_job) = state.take_job(self.threads.core_count, thread_id) else {
+                return;
+            };
+            (self.number, work) = next_job;
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let mut state = self.threads.state.lock();
+        state.running_jobs.retain(|job| job.number != self.number);
+    }
+}
+
+/// Without `/proc` every thread counts as blocked, so only the limits on running jobs apply.
+fn is_thread_runnable(thread_id: Pid) -> bool {
+    let path = format!("/proc/self/task/{}/stat", thread_id.as_raw_nonzero());
+    // The state follows the thread's name, which is in parentheses.
+    std::fs::read_to_string(path).is_ok_and(|text| {
+        text.rsplit_once(") ")
+            .is_some_and(|(_, fields)| fields.starts_with('R'))
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
     use std::sync::{Barrier, mpsc};
-
-    use rustix::process::getpriority_process;
 
     use super::*;
 
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    /// Queues `counts` jobs, and returns how many of each class start if none blocks or ends.
+    fn count_started_jobs(core_count: usize, counts: &[(JobClass, usize)]) -> Vec<usize> {
+        let mut state = State::default();
+        for &(class, count) in counts {
+            let create_job = |_| (Instant::now(), Box::new(|| ()) as Work);
+            state.queues[class as usize].extend((0..count).map(create_job));
+        }
+        while state.take_job(core_count, None).is_some() {}
+        let count_jobs =
+            |class| (state.running_jobs.iter().filter(|job| job.class == class)).count();
+        counts.iter().map(|&(class, _)| count_jobs(class)).collect()
+    }
+
+    #[test]
+    fn free_cores_go_to_the_first_class_and_no_class_starves() {
+        use JobClass::{Fetch, LongQuery, Query, Transfer};
+        let floods = [Fetch, Query, Transfer, LongQuery].map(|class| (class, 100));
+        assert_eq!(count_started_jobs(8, &floods), [8, 1, 1, 1]);
+        assert_eq!(count_started_jobs(1, &floods), [2, 1, 1, 1]);
+        assert_eq!(
+            count_started_jobs(8, &[(Fetch, 3), (Transfer, 100)]),
+            [3, 5]
+        );
+        assert_eq!(count_started_jobs(8, &[(LongQuery, 100)]), [4]);
+    }
+
     #[tokio::test]
-    async fn jobs_beyond_half_of_the_cores_start_at_once_with_a_lower_priority() {
-        let (threads, barrier) = (JobThreads::new(10), Arc::new(Barrier::new(8)));
+    async fn blocked_jobs_overlap() {
+        let (threads, barrier) = (JobThreads::new(1), Arc::new(Barrier::new(20)));
         let (sender, receiver) = mpsc::channel();
-        for index in 0..8 {
+        for _ in 0..20 {
             let (sender, barrier) = (sender.clone(), barrier.clone());
-            threads.spawn_job(move || {
-                barrier.wait();
-                let _ = sender.send((index, getpriority_process(None).unwrap()));
+            threads.spawn_job(JobClass::Fetch, move || drop(sender.send(barrier.wait())));
+        }
+        for _ in 0..20 {
+            receiver.recv_timeout(TIMEOUT).unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn computing_jobs_queue_and_delay_no_other_class() {
+        let (threads, is_finished) = (JobThreads::new(1), Arc::new(AtomicBool::new(false)));
+        let (sender, receiver) = mpsc::channel();
+        for index in 0..10 {
+            let (sender, is_finished) = (sender.clone(), is_finished.clone());
+            threads.spawn_job(JobClass::LongQuery, move || {
+                while !is_finished.load(Ordering::Relaxed) {
+                    std::thread::yield_now();
+                }
+                sender.send(index).unwrap();
             });
         }
-        let own_niceness = getpriority_process(None).unwrap();
-        for (index, niceness) in receiver.iter().take(8) {
-            let increment = if index < 5 { 0 } else { NICE_INCREMENT };
-            assert_eq!(niceness, (own_niceness + increment).min(19), "job {index}");
-        }
-        // Each job returns its permit.
-        drop(threads.normal_permits.acquire_many(5).await.unwrap());
+        threads.spawn_job(JobClass::Fetch, move || sender.send(100).unwrap());
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(100));
+        assert_eq!(threads.count_jobs().1, 9);
+        assert!(threads.is_backlogged(JobClass::LongQuery));
+        assert!(!threads.is_backlogged(JobClass::Query));
+        is_finished.store(true, Ordering::Relaxed);
+        assert_eq!(Vec::from_iter(receiver), Vec::from_iter(0..10));
+        assert!(!threads.is_backlogged(JobClass::LongQuery));
+    }
+
+    #[test]
+    fn the_calling_thread_is_runnable() {
+        assert!(is_thread_runnable(rustix::thread::gettid()));
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A client is a token and a name. Within its [`Allowance`], its work starts at once. Any further work waits for the
 //! [`SharedBudget`], which tokens get in turn, and the clients of one token in turn. So however much some clients ask
-//! for, the threads, the disk and the landing queue stay nearly idle for the others.
+//! for, the threads, the disk and the landing queue stay nearly idle for the others. [`JobThreads`] bounds the
+//! jobs of all clients together.
 
 mod allowance;
 mod job_threads;
@@ -16,10 +17,10 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
-use weir_sync::{ErrorCode, SyncError};
+use weir_sync::{ErrorCode, JobClass, SyncError};
 
 use self::allowance::Allowance;
-use self::job_threads::JobThreads;
+pub(crate) use self::job_threads::JobThreads;
 use self::shared_budget::SharedBudget;
 
 /// What any request counts for, besides the CPU time of its jobs.
@@ -45,7 +46,7 @@ pub(crate) struct FairScheduler {
     /// Has at most one request of each token.
     queue: Queue,
     job_ended: Notify,
-    job_threads: JobThreads,
+    pub(crate) job_threads: Arc<JobThreads>,
     counters: Counters,
 }
 
@@ -53,6 +54,7 @@ pub(crate) struct FairScheduler {
 pub(crate) struct Counters {
     pub(crate) delayed_requests: Counter,
     pub(crate) refused_requests: Counter,
+    pub(crate) shed_queries: Counter,
 }
 
 struct Clients {
@@ -79,6 +81,15 @@ impl FairScheduler {
             job_threads: JobThreads::new(core_count),
             counters,
         })
+    }
+
+    /// Whether to refuse a query of `class` that its client can do without, or can repeat. It counts the refusal.
+    pub(crate) fn should_shed_query(&self, class: JobClass) -> bool {
+        let is_backlogged = self.job_threads.is_backlogged(class);
+        if is_backlogged {
+            self.counters.shed_queries.inc();
+        }
+        is_backlogged
     }
 
     /// Returns the client, which all of its connections share.
@@ -165,12 +176,12 @@ impl Client {
     }
 
     /// Runs `job` on a blocking thread once it is admitted.
-    pub(crate) fn spawn_job(self: Arc<Self>, job: impl FnOnce() + Send + 'static) {
-        let start = |permit: JobPermit| {
+    pub(crate) fn spawn_job(self: Arc<Self>, class: JobClass, job: impl FnOnce() + Send + 'static) {
+        let start = move |permit: JobPermit| {
             let scheduler = permit.client.scheduler.upgrade();
             let run = || permit.run_job(job);
             match scheduler {
-                Some(scheduler) => scheduler.job_threads.spawn_job(run),
+                Some(scheduler) => scheduler.job_threads.spawn_job(class, run),
                 None => drop(tokio::task::spawn_blocking(run)),
             }
         };

@@ -20,6 +20,7 @@ use super::handshake_pacer::HandshakePacer;
 use super::{HttpHandler, HubHandle};
 use crate::certificates::parse_hub_name;
 use crate::descriptors::{ACCEPT_RETRY_DELAY, get_client_connection_limit, get_handshake_limit};
+use crate::driver::peer_runtime::{get_peer_runtime, register_socket};
 use crate::error::{IoContext, NodeError};
 use crate::metrics::Stage;
 use crate::storage::{RELEASE_POLL_INTERVAL, RELEASE_TIMEOUT};
@@ -96,8 +97,13 @@ pub(super) async fn accept_connections(
                 let Ok((number, admitted)) = result else { continue };
                 handshakes_by_age.remove(&number);
                 if let Some(admitted) = admitted {
+                    let is_peer = AdmittedConnection::is_peer(&admitted);
                     let task = serve_connection(hub.clone(), admitted, http_handler.clone());
-                    connections.spawn(count_blocking_reads(hub.clone(), task));
+                    let task = count_blocking_reads(hub.clone(), task);
+                    match get_peer_runtime() {
+                        Ok(runtime) if is_peer => connections.spawn_on(task, runtime),
+                        _ => connections.spawn(task),
+                    };
                 }
             }
             result = listener.accept() => match result {
@@ -133,6 +139,12 @@ struct AdmittedConnection {
     start_time: Instant,
     certified_hub: Option<String>,
     _client_permit: Option<OwnedSemaphorePermit>,
+}
+
+impl AdmittedConnection {
+    fn is_peer(&self) -> bool {
+        self.certified_hub.is_some() && is_wire_protocol(&self.stream)
+    }
 }
 
 impl Admission {
@@ -208,12 +220,16 @@ async fn count_blocking_reads(hub: HubHandle, task: impl Future<Output = ()>) {
 
 async fn serve_connection(hub: HubHandle, admitted: AdmittedConnection, http_handler: HttpHandler) {
     let AdmittedConnection {
-        stream,
+        mut stream,
         start_time,
         certified_hub,
         _client_permit,
     } = admitted;
     if is_wire_protocol(&stream) {
+        if certified_hub.is_some() {
+            // Without a free descriptor, the clients' threads poll the socket.
+            let _ = register_socket(stream.get_mut().0);
+        }
         hub.driver.serve_connection(stream, certified_hub).await;
     } else if allow_long_pauses(&stream).is_ok() {
         http_handler(hub, stream, start_time).await;

@@ -22,7 +22,8 @@ use weir_protocol::{
 use weir_store::disk::FileDisk;
 use weir_store::{Store, StoreError, StoreOptions, VerifiedRecords};
 use weir_sync::{
-    ErrorCode, Hub, HubOptions, Request, Response, SharedState, Status, SyncError, Token, Tuning,
+    ErrorCode, Hub, HubOptions, JobClass, Request, Response, SharedState, Status, SyncError, Token,
+    Tuning,
 };
 
 pub use deferred_landings::{DeferredLandings, select_landing_sources};
@@ -242,6 +243,23 @@ impl HubHandle {
         self.driver.scheduler().get_client(token_name, name)
     }
 
+    /// Runs `job` for a client on a blocking thread, once the limits of `class` allow it.
+    pub fn spawn_job(&self, class: JobClass, job: impl FnOnce() + Send + 'static) {
+        self.driver.scheduler().job_threads.spawn_job(class, job);
+    }
+
+    /// Fails with a retryable error while the queue of `class` is too long for another query.
+    pub fn admit_query(&self, class: JobClass) -> Result<(), NodeError> {
+        if !self.driver.scheduler().should_shed_query(class) {
+            return Ok(());
+        }
+        let message = format!(
+            "{} has more queries than it can answer in time: retry later, or at another hub",
+            self.name
+        );
+        Err(SyncError::new(ErrorCode::Overloaded, message).into())
+    }
+
     /// Returns the token whose secret is `secret`, unless it is unknown, revoked or expired.
     pub fn authenticate_token(&self, secret: &str) -> Result<Token, NodeError> {
         let may_lack_revocations = self.shared().may_lack_revocations();
@@ -380,6 +398,7 @@ impl HubHandle {
             self.get_status().await?,
             self.store(),
             self.driver.metrics(),
+            self.driver.scheduler().job_threads.count_jobs(),
             self.check_stall().is_err(),
         ))
     }

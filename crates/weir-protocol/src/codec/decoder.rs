@@ -192,6 +192,16 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
             })?,
             records: read_rest(reader),
         },
+        47 => Message::FindOptionalMergeBases {
+            request_id: read_request_id(reader)?,
+            heads: [reader.read_id("head")?, reader.read_id("head")?],
+        },
+        48 => Message::QueryRefused {
+            request_id: read_request_id(reader)?,
+        },
+        49 => Message::CancelQuery {
+            request_id: read_request_id(reader)?,
+        },
         tag => {
             return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into());
         }

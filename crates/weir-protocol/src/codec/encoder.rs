@@ -261,6 +261,19 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
                 write_bytes(output, text.as_bytes());
             });
         }
+        Message::FindOptionalMergeBases { request_id, heads } => {
+            output.push(47);
+            write_varint(output, *request_id);
+            output.extend(heads.iter().flat_map(|id| id.0));
+        }
+        Message::QueryRefused { request_id } => {
+            output.push(48);
+            write_varint(output, *request_id);
+        }
+        Message::CancelQuery { request_id } => {
+            output.push(49);
+            write_varint(output, *request_id);
+        }
         Message::RequestAdminRecords => output.push(39),
         Message::AdminRecords(records) => {
             output.push(40);

@@ -1,12 +1,13 @@
 //! Pins the bytes of every message, admin record and branch record (I18).
 //!
 //! The encoder of 0.5.0 wrote the files `0.5.0-*.txt`, which never change. A new variant gets a sample in
-//! `current.rs`, and its line in the file of this release.
+//! `release_0_7.rs`, and its line in the file of this release.
 
 mod check;
 mod controls;
 mod current;
 mod previous;
+mod release_0_7;
 
 use bytes::Bytes;
 use weir_protocol::{
@@ -73,6 +74,19 @@ fn everything_that_0_6_0_adds_keeps_its_bytes() {
 }
 
 #[test]
+fn everything_that_0_7_0_adds_keeps_its_bytes_and_requires_its_capability() {
+    let messages = release_0_7::list_messages();
+    MESSAGES.assert_pinned(&messages, include_str!("0.7.0-messages.txt"));
+    for message in messages {
+        let capabilities = message.get_required_capabilities();
+        assert!(
+            capabilities.contains(Capabilities::RELEASE_0_7),
+            "{message:?}"
+        );
+    }
+}
+
+#[test]
 fn every_tag_has_a_pin() {
     let changes = [
         previous::list_admin_changes(),
@@ -86,6 +100,7 @@ fn every_tag_has_a_pin() {
     let messages = [
         previous::list_messages(),
         current::list_messages(),
+        release_0_7::list_messages(),
         unsigned_changes.collect(),
     ];
     let mut tags = Tags::default();

@@ -3,6 +3,7 @@
 //! [`FileDisk`] is a directory of the operating system. [`MemoryDisk`] models one, with the
 //! weakest behavior that these traits allow.
 
+pub(crate) mod cancellation;
 mod file;
 mod memory;
 mod memory_file;
@@ -18,6 +19,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use cancellation::{Cancellation, Interruption};
 pub use file::FileDisk;
 pub use memory::{DiskOperation, MemoryDisk};
 pub use overlay::OverlayDisk;

@@ -30,6 +30,7 @@ pub(crate) use self::loss::{
 pub(crate) use self::outlines::build_outline;
 use crate::base_cache::BaseCache;
 use crate::checkpoint::{CHECKPOINT_NAME, CheckpointState};
+use crate::disk::cancellation::begin_lookup;
 use crate::format_file::{has_finalized_format, write_exclusive_format, write_finalized_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};
@@ -198,6 +199,7 @@ impl Store {
         select_layers: impl FnOnce(Arc<Layers>) -> Result<Arc<Layers>, crate::index::IndexDamage>,
         decode: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>, StoreError> {
+        begin_lookup()?;
         let layers = {
             let state = self.shared.state.read();
             if let Some(value) = state.memtable.get(table, key) {
@@ -257,6 +259,7 @@ impl Store {
         if limit == 0 {
             return Ok(items);
         }
+        begin_lookup()?;
         let state = self.shared.state.read();
         let is_counted = |key: &[u8], value: &[u8]| decode(key, value).is_some();
         let newest_entries = ranges

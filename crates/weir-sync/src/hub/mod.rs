@@ -96,6 +96,7 @@ pub(crate) enum HubOutput {
         requesters: Vec<listings::Requester>,
         result: Result<Listing, StoreError>,
     },
+    MergeBasesFound(listings::MergeBaseResult),
     DeltasEncoded(deltas::EncodedReply),
     CloneCacheWarmed(Option<deltas::ChainIds>),
     LostBatchesRead(Result<LostBatchRecoveryStep, StoreError>),
@@ -252,6 +253,16 @@ impl Hub {
                 self.branches.send_queried_records(replica, id, &query);
                 self.listings.handle_query(replica, id, request_id, query)
             }
+            Message::FindOptionalMergeBases { request_id, heads } => {
+                let requester = listings::Requester {
+                    connection: id,
+                    request_id,
+                };
+                (self.listings).find_merge_bases(replica, requester, heads, true)
+            }
+            Message::CancelQuery { request_id } => {
+                self.listings.cancel_query(replica, id, request_id)
+            }
             Message::FetchDeltas { request_id, fetch } => {
                 let requester = listings::Requester {
                     connection: id,
@@ -396,6 +407,9 @@ impl Hub {
                 .finish_batch_hash(replica, origin, sequence, result),
             HubOutput::Listed { requesters, result } => {
                 self.listings.finish_listing(replica, &requesters, &result)
+            }
+            HubOutput::MergeBasesFound(result) => {
+                self.listings.finish_merge_base_job(replica, result)
             }
             HubOutput::DeltasEncoded(reply) => {
                 self.deltas.finish_job(replica, &mut self.listings, reply)

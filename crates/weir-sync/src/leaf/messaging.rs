@@ -116,6 +116,11 @@ impl Leaf {
                     scope.handle_listing(&mut self.replica, request_id, listing);
                 }
             }
+            Message::QueryRefused { request_id } => {
+                if let Some(scope) = &mut self.scope {
+                    (scope.merge_bases).handle_refusal(&mut self.replica, request_id);
+                }
+            }
             Message::Branch(BranchMessage::Rejected {
                 request_id: failover::MAJORITY_CHECK_REQUEST_ID,
                 error,

@@ -3,7 +3,6 @@
 use weir_format::Origin;
 use weir_store::StoreError;
 
-use super::scope::Lookup;
 use super::{Leaf, own_commits};
 use crate::tips::show_hidden_tags;
 use crate::{ErrorCode, Identity, Request, Response, SyncError};
@@ -150,7 +149,7 @@ impl Leaf {
                 if !scope.follows_tip(self.branches.tips(), &branch)
                     && weir_protocol::Companion::parse_record_name(&branch).is_none() =>
             {
-                scope.begin_lookup(request_id, Lookup::Branch(branch))
+                scope.begin_lookup(request_id, branch)
             }
             (Request::FetchBranch { branch }, _) => {
                 self.branches.reply_when_newest_shown(request_id, &branch)
@@ -171,7 +170,10 @@ impl Leaf {
                     .reply(request_id, Ok(Response::BranchRecords(records)));
             }
             (Request::FindMergeBases { heads }, Some(scope)) => {
-                scope.begin_lookup(request_id, Lookup::MergeBases(heads))
+                (scope.merge_bases).begin_request(&mut self.replica, request_id, heads, false)
+            }
+            (Request::FindOptionalMergeBases { heads }, Some(scope)) => {
+                (scope.merge_bases).begin_request(&mut self.replica, request_id, heads, true)
             }
             (
                 Request::Push { .. }
@@ -179,7 +181,8 @@ impl Leaf {
                 | Request::ReplaceToken { .. }
                 | Request::SendDeferredLandings { .. }
                 | Request::ReceiveDeferredLandings
-                | Request::FindMergeBases { .. },
+                | Request::FindMergeBases { .. }
+                | Request::FindOptionalMergeBases { .. },
                 _,
             ) => {
                 let error = SyncError::new(

@@ -1,11 +1,12 @@
 //! Connections: their roles, heartbeats and timeouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::{Lane, VersionVector};
 use weir_protocol::BranchMessage;
+use weir_store::disk::Cancellation;
 
 use super::{FetchRequest, TICK_INTERVAL};
 use crate::{
@@ -101,8 +102,12 @@ pub(crate) struct Connection {
     pub fetches: BTreeMap<u64, FetchRequest>,
     /// When this node sent each unanswered query that a hub may not hold back: a listing by its request id, or tag pages.
     pub queries: BTreeMap<Option<u64>, Time>,
+    /// The request ids of this node's unanswered queries that it can do without. They are not in `queries`.
+    pub optional_query_ids: BTreeSet<u64>,
     /// The other side's requests that jobs are answering.
     pub(super) pending_reply_count: usize,
+    /// Ends those jobs when the connection closes.
+    pub(super) cancellation: Cancellation,
 }
 
 impl Connection {
@@ -131,7 +136,9 @@ impl Connection {
             window_bytes: None,
             fetches: BTreeMap::new(),
             queries: BTreeMap::new(),
+            optional_query_ids: BTreeSet::new(),
             pending_reply_count: 0,
+            cancellation: Cancellation::default(),
         }
     }
 
@@ -155,7 +162,10 @@ impl Connection {
     /// Removes the query that `message` answers, if any.
     pub(crate) fn record_answer(&mut self, message: &Message) {
         match message {
-            Message::Listing { request_id, .. } => self.queries.remove(&Some(*request_id)),
+            Message::Listing { request_id, .. } | Message::QueryRefused { request_id } => {
+                self.optional_query_ids.remove(request_id);
+                self.queries.remove(&Some(*request_id))
+            }
             Message::Branch(BranchMessage::Pages(_)) => self.queries.remove(&None),
             _ => None,
         };

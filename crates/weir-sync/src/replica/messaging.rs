@@ -15,8 +15,8 @@ use super::publisher::{FEED_INTERVAL_PER_SUBSCRIPTION, Publisher};
 use super::{Connection, Event, FetchPurpose, FetchRequest, Lag, Replica, Role};
 use crate::job::Output;
 use crate::{
-    Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Identity, Message, NodeState,
-    Progress, Release, SyncError, Welcome,
+    Action, Capabilities, ConnectionId, Endpoint, ErrorCode, Hello, Identity, JobClass, Message,
+    NodeState, Progress, Release, SyncError, Welcome,
 };
 
 impl Replica {
@@ -276,6 +276,7 @@ impl Replica {
     pub(crate) fn remove_connection(&mut self, id: ConnectionId, reason: SyncError) {
         if let Some(connection) = self.connections.remove(&id) {
             tracing::debug!(name = ?connection.name, lane = ?connection.lane, ?reason, "a connection ended");
+            connection.cancellation.cancel();
             self.mesh.remove_subscription(id);
             self.feed.remove_subscription(id);
             self.bulk_sender.remove_connection(id);
@@ -471,7 +472,7 @@ impl Replica {
         let (batches, is_cache_miss) =
             publisher.take_cached(id, self.now, &self.cache, credit, &mut self.random);
         if is_cache_miss && let Some(read) = publisher.begin_read(id, connection, &self.tuning) {
-            self.spawn_requested_job(Some(id), move |store| {
+            self.spawn_requested_job(JobClass::Transfer, id, move |store| {
                 let (batches, error) = read_batches(store, &read.ranges, read.budget_bytes);
                 Output::BatchesRead {
                     connection: id,

@@ -44,8 +44,8 @@ use crate::inbound::{PreparedPush, WirePush};
 use crate::job::Output;
 use crate::token_activity::TokenCounters;
 use crate::{
-    Action, ConnectionId, Counters, Job, JobKind, LogLevel, Message, NodeState, Request, Response,
-    SharedState, Status, SyncError, Time, Tuning,
+    Action, ConnectionId, Counters, Job, JobClass, JobKind, LogLevel, Message, NodeState, Request,
+    Response, SharedState, Status, SyncError, Time, Tuning,
 };
 
 /// The interval of the periodic work, and so the resolution of every timer that has no wake-up of its own.
@@ -333,23 +333,48 @@ impl Replica {
         });
     }
 
-    /// Runs `work` on the store, off this thread.
-    pub(crate) fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
-        self.spawn_requested_job(None, work);
+    /// Returns a background job that runs `work` on the store.
+    pub(crate) fn create_job(&self, work: impl FnOnce(&Store) -> Output + Send + 'static) -> Job {
+        let store = self.store.clone();
+        Job::new(JobKind::Background, move || {
+            store.with_priority(weir_store::Priority::Interactive, || work(&store))
+        })
     }
 
-    /// As [`Self::spawn_job`]. The driver may delay the job while `requester` is over its share of the hub.
-    pub(crate) fn spawn_requested_job(
+    /// Runs `work` on the store, off this thread. Nothing delays it, so it must not be work for a hub's clients.
+    pub(crate) fn spawn_job(&mut self, work: impl FnOnce(&Store) -> Output + Send + 'static) {
+        self.push_action(Action::RunJob(self.create_job(work)));
+    }
+
+    /// As [`Self::spawn_job`], for a hub's clients. The driver may also delay it while `requester` is over its share.
+    pub(crate) fn spawn_shared_job(
         &mut self,
+        class: JobClass,
         requester: Option<ConnectionId>,
         work: impl FnOnce(&Store) -> Output + Send + 'static,
     ) {
-        let store = self.store.clone();
-        let mut job = Job::new(JobKind::Background, move || {
-            store.with_priority(weir_store::Priority::Interactive, || work(&store))
+        let mut job = self.create_job(work);
+        (job.class, job.requester) = (Some(class), requester);
+        self.push_action(Action::RunJob(job));
+    }
+
+    /// Runs `work`, whose output only `requester` needs. If that is a hub's client, the job ends when it disconnects.
+    pub(crate) fn spawn_requested_job(
+        &mut self,
+        class: JobClass,
+        requester: ConnectionId,
+        work: impl FnOnce(&Store) -> Output + Send + 'static,
+    ) {
+        let Some(connection) = self.connections.get(&requester) else {
+            return;
+        };
+        if !self.is_hub() || connection.role == Role::Peer {
+            return self.spawn_job(work);
+        }
+        let cancellation = connection.cancellation.clone();
+        self.spawn_shared_job(class, Some(requester), move |store| {
+            (cancellation.run_reads(u64::MAX, || work(store))).unwrap_or(Output::Cancelled)
         });
-        job.requester = requester;
-        self.actions.push(Action::RunJob(job));
     }
 
     pub(crate) fn allocate_number(&mut self) -> u64 {

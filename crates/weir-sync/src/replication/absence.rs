@@ -5,7 +5,7 @@ use weir_store::{Presence, Store};
 
 use super::Replica;
 use crate::job::Output;
-use crate::{ConnectionId, Message};
+use crate::{ConnectionId, JobClass, Message};
 
 pub(crate) fn answer_find_absent(
     replica: &mut Replica,
@@ -14,7 +14,7 @@ pub(crate) fn answer_find_absent(
     mut references: Vec<Reference>,
 ) {
     if replica.begin_reply(connection) {
-        replica.spawn_job(move |store| {
+        replica.spawn_requested_job(JobClass::Fetch, connection, move |store| {
             references.retain(|&reference| !is_known_present(store, reference));
             Output::ReplyRead {
                 connection,

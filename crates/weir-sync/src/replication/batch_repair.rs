@@ -169,7 +169,7 @@ impl BatchRepair {
         };
         if replica.begin_reply(id) {
             let mut filter = self.destroyed_bases.create_filter();
-            replica.spawn_job(move |store| {
+            replica.spawn_requested_job(crate::JobClass::Transfer, id, move |store| {
                 let (mut batches, _) = read_batches(store, &ranges, budget_bytes);
                 filter.rewrite_batches(store, &mut batches);
                 Output::BatchCopiesRead {

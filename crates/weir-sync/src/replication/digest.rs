@@ -72,7 +72,7 @@ pub(super) fn serve_visible_list(replica: &mut Replica, connection: ConnectionId
     if !replica.begin_reply(connection) {
         return;
     }
-    replica.spawn_requested_job(Some(connection), move |store| {
+    replica.spawn_requested_job(crate::JobClass::Transfer, connection, move |store| {
         let message = match store.list_timeline_after(cursor, MAX_FETCH_REFERENCE_COUNT) {
             Ok(page) => Message::VisibleList {
                 next_cursor: page.last().map_or(cursor, |info| info.ordinal),

@@ -5,14 +5,14 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use weir_format::limits::{MAX_DECODED_BATCH_BYTES, MAX_FETCH_REFERENCE_COUNT};
 use weir_format::{
-    Artifact, FormatError, Id, Kind, Manifest, Origin, Record, Reference, encode_records,
+    Artifact, FormatError, Id, Kind, Lane, Manifest, Origin, Record, Reference, encode_records,
 };
 use weir_protocol::ManifestPatch;
 use weir_store::{Store, StoreError, VerifiedRecords};
 
 use crate::job::Output;
 use crate::replica::{FetchRequest, Replica};
-use crate::{Capabilities, ConnectionId, Message};
+use crate::{Capabilities, ConnectionId, JobClass, Message};
 
 /// Which pushers a reply names. A hub that has fetched a manifest stores no later push of it, so the reply must say
 /// whatever that push would have recorded (journal/design/pushers.md).
@@ -205,7 +205,11 @@ pub(crate) fn serve_fetch(
             last_ordinal: find_last_ordinal(store, &references)?,
         })
     };
-    replica.spawn_requested_job(Some(id), move |store| {
+    let class = match replica.connections[&id].lane {
+        Lane::Small => JobClass::Fetch,
+        Lane::Bulk => JobClass::Transfer,
+    };
+    replica.spawn_requested_job(class, id, move |store| {
         read(store).unwrap_or_else(|error| Output::ReplyRead {
             connection: id,
             message: Message::Refused(error.into()),

@@ -321,6 +321,7 @@ impl Replication {
             Output::AbsentFound { target, entries } => self
                 .missing_artifacts
                 .request_absent(replica, target, entries),
+            Output::Cancelled => {}
             output => replica.events.push_back(Event::JobFinished(output)),
         }
     }

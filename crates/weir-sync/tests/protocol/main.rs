@@ -18,6 +18,7 @@ mod ledger_pages;
 mod limits;
 mod lost_batches;
 mod measurements;
+mod overload;
 mod pushers;
 mod rebuild;
 mod recovery;

@@ -21,7 +21,7 @@ pub(super) fn send_pages(
     if !replica.begin_reply(connection) {
         return;
     }
-    replica.spawn_job(move |store| {
+    replica.spawn_requested_job(crate::JobClass::Fetch, connection, move |store| {
         // The store has recorded any damage for its repair, and the leaf asks again after an empty reply.
         let records = read_pages(store, head, known).unwrap_or_default();
         Output::ReplyRead {

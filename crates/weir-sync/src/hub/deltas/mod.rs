@@ -24,7 +24,7 @@ pub(super) use self::warming::ChainIds;
 use super::HubOutput;
 use super::listings::{Listings, Requester};
 use crate::replica::Replica;
-use crate::{Message, Time, Tuning};
+use crate::{JobClass, Message, Time, Tuning};
 
 /// How long a fetch waits for a manifest that is stored here and not visible yet. A handoff can overtake this hub's fsync.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(20);
@@ -153,14 +153,15 @@ impl DeltaServer {
         let caches = self.caches.clone();
         let tuning = replica.tuning.clone();
         // Other followers join this job, and must not wait because its first requester is over its share.
-        let is_shared = key.is_some() && !fetch.known.is_empty();
-        replica.spawn_requested_job((!is_shared).then_some(requester.connection), move |store| {
-            // A leaf that has nothing is cloning.
-            let priority = if fetch.known.is_empty() {
-                weir_store::Priority::Background
-            } else {
-                weir_store::Priority::Interactive
-            };
+        let is_joinable = key.is_some();
+        let charged_id = (fetch.known.is_empty()).then_some(requester.connection);
+        // A leaf that has nothing is cloning.
+        let (class, priority) = if fetch.known.is_empty() {
+            (JobClass::Transfer, weir_store::Priority::Background)
+        } else {
+            (JobClass::Fetch, weir_store::Priority::Interactive)
+        };
+        let work = move |store: &Store| {
             let result =
                 store.with_priority(priority, || encode_reply(store, &caches, &fetch, &tuning));
             if let (Some(key), Ok(reply)) = (&key, &result)
@@ -192,7 +193,12 @@ impl DeltaServer {
                 result,
             })
             .into()
-        });
+        };
+        if is_joinable {
+            replica.spawn_shared_job(class, charged_id, work);
+        } else {
+            replica.spawn_requested_job(class, requester.connection, work);
+        }
     }
 
     pub(super) fn finish_warming(&mut self, chain_ids: Option<ChainIds>) {

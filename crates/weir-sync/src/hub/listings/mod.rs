@@ -1,24 +1,28 @@
 //! Telling scoped leaves which manifests are in their scope. They fetch the artifacts by id.
 
+mod merge_bases;
 mod queries;
 mod waiting;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use weir_format::VersionVector;
+use weir_format::{Id, VersionVector};
 use weir_history::LandingIndex;
-use weir_store::StoreError;
+use weir_store::{Store, StoreError};
 
+use self::merge_bases::MergeBaseQueries;
+pub(crate) use self::merge_bases::MergeBaseResult;
 use self::queries::run_query;
 use self::waiting::{WaitingQueries, WaitingQuery};
 use super::HubOutput;
 use crate::replica::Replica;
-use crate::{ConnectionId, Listing, ListingQuery, Message};
+use crate::{ConnectionId, JobClass, Listing, ListingQuery, Message};
 
 #[derive(Default)]
 pub(super) struct Listings {
     waiting: WaitingQueries,
+    merge_bases: MergeBaseQueries,
     /// Replies that wait until the vector at which they were read is durable on two hubs, as the feed does. That
     /// vector only grows, so they become stable in this order.
     held: VecDeque<HeldReply>,
@@ -48,11 +52,15 @@ fn spawn_query(
     query: ListingQuery,
     requesters: Vec<Requester>,
 ) {
-    let only_requester = (requesters.len() == 1).then(|| requesters[0].connection);
-    replica.spawn_requested_job(only_requester, move |store| {
+    let connections = Vec::from_iter(requesters.iter().map(|requester| requester.connection));
+    let work = move |store: &Store| {
         let result = run_query(store, &landing_index, query);
         HubOutput::Listed { requesters, result }.into()
-    });
+    };
+    match connections[..] {
+        [connection] => replica.spawn_requested_job(JobClass::Fetch, connection, work),
+        _ => replica.spawn_shared_job(JobClass::Fetch, None, work),
+    }
 }
 
 impl Listings {
@@ -67,6 +75,13 @@ impl Listings {
             .connections
             .entry(id)
             .and_modify(|connection| connection.is_following = true);
+        let requester = Requester {
+            connection: id,
+            request_id,
+        };
+        if let ListingQuery::MergeBases(heads) = query {
+            return self.find_merge_bases(replica, requester, heads, false);
+        }
         if !replica.begin_reply(id) {
             return;
         }
@@ -86,15 +101,54 @@ impl Listings {
             }
             query => {
                 let is_timeline = matches!(query, ListingQuery::Timeline { .. });
-                let requester = Requester {
-                    connection: id,
-                    request_id,
-                };
                 spawn_query(replica, self.landing_index.clone(), query, vec![requester]);
                 is_timeline && self.waiting.remove(id)
             }
         };
         if has_replaced {
+            replica.cancel_reply(id);
+        }
+    }
+
+    /// If the query `is_optional`, an overloaded hub refuses it.
+    pub(super) fn find_merge_bases(
+        &mut self,
+        replica: &mut Replica,
+        requester: Requester,
+        heads: [Id; 2],
+        is_optional: bool,
+    ) {
+        let index = &self.landing_index;
+        if replica.begin_reply(requester.connection)
+            && let Some((requesters, result)) =
+                (self.merge_bases).begin_query(replica, index, requester, heads, is_optional)
+        {
+            self.finish_listing(replica, &requesters, &result);
+        }
+    }
+
+    pub(super) fn finish_merge_base_job(&mut self, replica: &mut Replica, output: MergeBaseResult) {
+        let answer = (self.merge_bases).finish_job(replica, &self.landing_index, output);
+        if let Some((requesters, result)) = answer {
+            self.finish_listing(replica, &requesters, &result);
+        }
+    }
+
+    /// Forgets the query for merge bases `cancelled_id` of the connection `id`, unless it has been answered.
+    pub(super) fn cancel_query(
+        &mut self,
+        replica: &mut Replica,
+        id: ConnectionId,
+        cancelled_id: u64,
+    ) {
+        let held_count = self.held.len();
+        self.held.retain(|reply| {
+            reply.connection != id
+                || !matches!(reply.message, Message::Listing { request_id, .. } if request_id == cancelled_id)
+        });
+        let running_count =
+            (self.merge_bases).remove_requesters(id, |request_id| request_id == cancelled_id);
+        for _ in 0..running_count + held_count - self.held.len() {
             replica.cancel_reply(id);
         }
     }
@@ -113,6 +167,7 @@ impl Listings {
 
     pub(super) fn remove_connection(&mut self, id: ConnectionId) {
         self.waiting.remove(id);
+        self.merge_bases.remove_requesters(id, |_| true);
         self.held.retain(|reply| reply.connection != id);
     }
 

@@ -194,7 +194,7 @@ impl Pushes {
             .awaiting_base
             .extract_if(.., |waiting| waiting.has_arrived(&store))
         {
-            replica.spawn_job(move |store| {
+            replica.spawn_shared_job(crate::JobClass::Fetch, None, move |store| {
                 HubOutput::PushVerified {
                     result: Box::new(push.prepare(store)),
                     admitted,

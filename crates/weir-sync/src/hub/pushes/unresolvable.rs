@@ -71,9 +71,11 @@ impl UnresolvablePushes {
         }
         for (connection, pushes) in std::mem::take(&mut self.rejected) {
             if replica.begin_reply(connection) {
-                replica.spawn_requested_job(Some(connection), move |store| Output::ReplyRead {
-                    connection,
-                    message: find_absent_references(store, pushes),
+                replica.spawn_requested_job(crate::JobClass::Fetch, connection, move |store| {
+                    Output::ReplyRead {
+                        connection,
+                        message: find_absent_references(store, pushes),
+                    }
                 });
             }
         }

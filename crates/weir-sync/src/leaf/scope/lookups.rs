@@ -1,8 +1,7 @@
-//! Questions that a scoped leaf puts to its hub for one request, because it holds only a part.
+//! Asks a hub for the heads of a branch that a scoped leaf does not follow, and fetches them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use weir_format::Id;
 use weir_format::limits::MAX_MESSAGE_REFERENCE_COUNT;
@@ -11,30 +10,16 @@ use weir_store::{HeadQuery, ScopeRecord, Store, StoreError};
 
 use super::ScopeOutput;
 use super::heads::are_all_visible;
-use crate::leaf::fetch::{Closure, Fetcher, Target};
+use crate::leaf::fetch::{Closure, Target};
 use crate::replica::Replica;
-use crate::{
-    ConnectionId, ErrorCode, Listing, ListingQuery, Message, NodeState, Response, SyncError, Time,
-};
-
-/// The delay before a hub is asked again about a manifest that it does not show yet.
-const RETRY_DELAY: Duration = Duration::from_millis(20);
+use crate::{ConnectionId, Listing, ListingQuery, Message, SyncError};
 
 /// The unanswered queries on a connection at which further lookups wait. With the leaf's fetches, they stay below the
 /// 32 unanswered requests at which a hub closes the connection.
 const MAX_PENDING_QUERY_COUNT: usize = 12;
 
-/// A question to a hub.
-pub(in crate::leaf) enum Lookup {
-    /// The heads of a branch, which the leaf then fetches.
-    Branch(String),
-    MergeBases([Id; 2]),
-}
-
 enum Stage {
-    Unsent {
-        due_time: Time,
-    },
+    Unsent,
     Sent {
         query_id: u64,
     },
@@ -46,36 +31,25 @@ enum Stage {
 
 #[derive(Default)]
 pub(super) struct Lookups {
-    /// The unanswered lookups, by request id.
-    pending: BTreeMap<u64, (Lookup, Stage)>,
-    /// The hub that is asked for merge bases, which are the same on all that have both heads.
-    source: Option<ConnectionId>,
-    /// How often in a row it has lacked a head.
-    miss_count: u32,
+    /// The unanswered lookups, by request id, each with its branch.
+    pending: BTreeMap<u64, (String, Stage)>,
 }
 
-impl Lookup {
-    fn build_query(&self, store: &Store) -> Result<ListingQuery, StoreError> {
-        Ok(match self {
-            Self::Branch(branch) => {
-                let query = HeadQuery {
-                    branch: Some(branch),
-                    open_only: true,
-                    after: None,
-                };
-                let heads = store.list_heads(query, MAX_MESSAGE_REFERENCE_COUNT)?;
-                let open_ids = heads.iter().map(|head| head.id);
-                ListingQuery::Branch {
-                    branch: branch.clone(),
-                    unchecked_heads: open_ids
-                        .chain(list_closed_heads(store, branch)?)
-                        .take(MAX_MESSAGE_REFERENCE_COUNT)
-                        .collect(),
-                }
-            }
-            Self::MergeBases(heads) => ListingQuery::MergeBases(*heads),
-        })
-    }
+fn build_query(store: &Store, branch: &str) -> Result<ListingQuery, StoreError> {
+    let query = HeadQuery {
+        branch: Some(branch),
+        open_only: true,
+        after: None,
+    };
+    let heads = store.list_heads(query, MAX_MESSAGE_REFERENCE_COUNT)?;
+    let open_ids = heads.iter().map(|head| head.id);
+    Ok(ListingQuery::Branch {
+        branch: branch.to_owned(),
+        unchecked_heads: open_ids
+            .chain(list_closed_heads(store, branch)?)
+            .take(MAX_MESSAGE_REFERENCE_COUNT)
+            .collect(),
+    })
 }
 
 /// Returns the closed heads among which the name of `branch` is resolved, newest first.
@@ -118,28 +92,12 @@ fn select_retirements(
 }
 
 impl Lookups {
-    pub(super) fn begin(&mut self, request_id: u64, lookup: Lookup) {
-        self.pending.insert(
-            request_id,
-            (
-                lookup,
-                Stage::Unsent {
-                    due_time: Time::ZERO,
-                },
-            ),
-        );
+    pub(super) fn begin(&mut self, request_id: u64, branch: String) {
+        self.pending.insert(request_id, (branch, Stage::Unsent));
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.pending.is_empty()
-    }
-
-    /// Returns how often the source has lacked a head, if merge bases are outstanding.
-    pub(super) fn get_miss_count(&self) -> Option<u32> {
-        let mut lookups = self.pending.values();
-        lookups
-            .any(|(lookup, _)| matches!(lookup, Lookup::MergeBases(_)))
-            .then_some(self.miss_count)
     }
 
     pub(super) fn cancel(&mut self, request_id: u64) {
@@ -154,9 +112,7 @@ impl Lookups {
 
     pub(super) fn restart(&mut self) {
         for (_, stage) in self.pending.values_mut() {
-            *stage = Stage::Unsent {
-                due_time: Time::ZERO,
-            };
+            *stage = Stage::Unsent;
         }
     }
 
@@ -175,103 +131,54 @@ impl Lookups {
         listing: Listing,
         depth: u32,
     ) {
-        let (lookup, stage) = self
+        let (branch, stage) = self
             .pending
             .get_mut(&request_id)
             .expect("the lookup is pending");
         let ids: Vec<Id> = listing.entries.iter().map(|&(id, _)| id).collect();
-        match lookup {
-            Lookup::Branch(branch) => {
-                let boundary = closure.epoch_boundary;
-                let lost_heads = match boundary.list_earlier_heads(&replica.store, Some(branch)) {
-                    Ok(heads) => heads.into_iter().map(|head| head.id),
-                    Err(error) => {
-                        self.pending.remove(&request_id);
-                        replica.stop_if_failed(&error);
-                        return replica.reply(request_id, Err(error.into()));
-                    }
-                };
-                let mut retired_heads = listing.retired_heads;
-                retired_heads.extend(lost_heads.filter(|id| !ids.contains(id)));
-                for &id in &ids {
-                    closure.add_target(
-                        id,
-                        Target {
-                            depth,
-                            is_head: true,
-                            is_required: true,
-                        },
-                    );
-                }
-                *stage = Stage::Fetching {
-                    heads: ids,
-                    retired_heads,
-                };
-            }
-            // The head is on its way to a hub that is serving, or another hub has it.
-            Lookup::MergeBases(_)
-                if listing.last_id.is_some() && replica.get_state() == NodeState::Serving =>
-            {
-                self.miss_count += 1;
-                *stage = Stage::Unsent {
-                    due_time: replica.now + RETRY_DELAY,
-                };
-            }
-            Lookup::MergeBases(_) => {
+        let boundary = closure.epoch_boundary;
+        let lost_heads = match boundary.list_earlier_heads(&replica.store, Some(branch)) {
+            Ok(heads) => heads.into_iter().map(|head| head.id),
+            Err(error) => {
                 self.pending.remove(&request_id);
-                let result = match listing.last_id {
-                    Some(id) => Err(SyncError::new(
-                        ErrorCode::NotFound,
-                        format!("the hub has no manifest {id}"),
-                    )),
-                    None => Ok(Response::MergeBases(ids)),
-                };
-                replica.reply(request_id, result);
+                replica.stop_if_failed(&error);
+                return replica.reply(request_id, Err(error.into()));
             }
+        };
+        let mut retired_heads = listing.retired_heads;
+        retired_heads.extend(lost_heads.filter(|id| !ids.contains(id)));
+        for &id in &ids {
+            closure.add_target(
+                id,
+                Target {
+                    depth,
+                    is_head: true,
+                    is_required: true,
+                },
+            );
         }
+        *stage = Stage::Fetching {
+            heads: ids,
+            retired_heads,
+        };
     }
 
-    /// Sends the queries that are due, and appends the branches that have been fetched to `outputs`. Unless the hub
-    /// `is_readable`, it is asked only for merge bases, and only while its lack of a head is not final.
+    /// Sends the queries that are due, and appends the branches that have been fetched to `outputs`.
     pub(super) fn advance(
         &mut self,
         replica: &mut Replica,
         connection: ConnectionId,
-        is_readable: bool,
-        fetcher: &Fetcher,
+        closure: &Closure,
         outputs: &mut Vec<ScopeOutput>,
     ) {
-        let source = fetcher.get_source(connection);
-        let is_new_source = self.source.replace(source) != Some(source);
-        if is_new_source || self.get_miss_count().is_none() {
-            self.miss_count = 0;
-        }
-        self.pending.retain(|&request_id, (lookup, stage)| {
-            let connection = match lookup {
-                Lookup::Branch(_) if !is_readable => return true,
-                Lookup::MergeBases(_)
-                    if !is_readable && replica.get_state() != NodeState::Serving =>
-                {
-                    return true;
-                }
-                Lookup::Branch(_) => connection,
-                Lookup::MergeBases(_) if is_new_source => {
-                    *stage = Stage::Unsent {
-                        due_time: Time::ZERO,
-                    };
-                    source
-                }
-                Lookup::MergeBases(_) => source,
-            };
-            match advance_lookup(replica, connection, &fetcher.closure, lookup, stage) {
+        self.pending.retain(|&request_id, (branch, stage)| {
+            match advance_lookup(replica, connection, closure, branch, stage) {
                 Ok(false) => true,
                 Ok(true) => {
-                    if let Lookup::Branch(branch) = lookup {
-                        outputs.push(ScopeOutput::BranchFetched {
-                            request_id,
-                            branch: std::mem::take(branch),
-                        });
-                    }
+                    outputs.push(ScopeOutput::BranchFetched {
+                        request_id,
+                        branch: std::mem::take(branch),
+                    });
                     false
                 }
                 Err(error) => {
@@ -283,21 +190,29 @@ impl Lookups {
     }
 }
 
+/// Whether further lookups must wait until `connection` has answered some.
+pub(super) fn is_at_query_limit(replica: &Replica, connection: ConnectionId) -> bool {
+    replica
+        .connections
+        .get(&connection)
+        .is_some_and(|connection| {
+            connection.queries.len() + connection.optional_query_ids.len()
+                >= MAX_PENDING_QUERY_COUNT
+        })
+}
+
 /// Returns whether the lookup has fetched all its heads.
 fn advance_lookup(
     replica: &mut Replica,
     connection: ConnectionId,
     closure: &Closure,
-    lookup: &Lookup,
+    branch: &str,
     stage: &mut Stage,
 ) -> Result<bool, SyncError> {
-    let is_at_query_limit = (replica.connections.get(&connection))
-        .is_some_and(|connection| connection.queries.len() >= MAX_PENDING_QUERY_COUNT);
     match stage {
-        Stage::Unsent { due_time } if *due_time > replica.now => replica.wake_at(*due_time),
-        Stage::Unsent { .. } if is_at_query_limit => {}
-        Stage::Unsent { .. } => {
-            let query = lookup.build_query(&replica.store)?;
+        Stage::Unsent if is_at_query_limit(replica, connection) => {}
+        Stage::Unsent => {
+            let query = build_query(&replica.store, branch)?;
             let query_id = replica.allocate_number();
             replica.send(
                 connection,
@@ -313,10 +228,7 @@ fn advance_lookup(
             heads,
             retired_heads,
         } => {
-            if let Lookup::Branch(branch) = lookup
-                && !closure.has_unexamined_targets()
-                && are_all_visible(&replica.store, heads)
-            {
+            if !closure.has_unexamined_targets() && are_all_visible(&replica.store, heads) {
                 for id in select_retirements(&replica.store, branch, retired_heads)? {
                     replica.write_entry(|writer| {
                         writer.append_scope_record(ScopeRecord::RetireHead(id))

@@ -6,6 +6,7 @@
 mod epoch;
 mod heads;
 mod lookups;
+mod merge_bases;
 mod pace;
 mod rules;
 
@@ -20,8 +21,8 @@ pub(super) use self::epoch::EPOCH_BRANCH;
 pub(super) use self::epoch::EarlierParents;
 pub use self::epoch::EpochBoundary;
 use self::heads::HeadTracker;
-pub(super) use self::lookups::Lookup;
 use self::lookups::Lookups;
+use self::merge_bases::MergeBaseLookups;
 use self::pace::Pace;
 use self::rules::Rules;
 use super::branches::BranchClient;
@@ -29,8 +30,8 @@ use super::fetch::{Demand, Fetcher, Target};
 use crate::replica::{FetchReply, Replica};
 use crate::tips::TipTable;
 use crate::{
-    ConnectionId, ErrorCode, HubAddress, Listing, ListingQuery, Message, Scope, SyncError, Time,
-    list_branch_records,
+    ConnectionId, ErrorCode, HubAddress, Listing, ListingQuery, Message, NodeState, Scope,
+    SyncError, Time, list_branch_records,
 };
 
 /// How many of the leaf's own latest commits each pull checks for retirement. The timeline does not
@@ -44,6 +45,7 @@ pub(super) struct ScopedSync {
     fetcher: Fetcher,
     heads: HeadTracker,
     lookups: Lookups,
+    pub merge_bases: MergeBaseLookups,
     pace: Pace,
     stage: Stage,
     query: Option<PendingQuery>,
@@ -116,6 +118,7 @@ impl ScopedSync {
             fetcher,
             heads: HeadTracker::default(),
             lookups: Lookups::default(),
+            merge_bases: MergeBaseLookups::default(),
             pace: Pace::new(replica.now, replica.tuning.leaf_idle_timeout),
             stage: Stage::Restarting,
             query: None,
@@ -152,7 +155,7 @@ impl ScopedSync {
 
     /// Whether a request is waiting for the hub, or for the leaf's next flush.
     pub(super) fn has_requests(&self) -> bool {
-        !self.barriers.is_empty() || !self.lookups.is_empty()
+        !self.barriers.is_empty() || !self.lookups.is_empty() || self.merge_bases.has_requests()
     }
 
     /// Whether more queries are about to follow.
@@ -267,8 +270,8 @@ impl ScopedSync {
         }
     }
 
-    pub(super) fn begin_lookup(&mut self, request_id: u64, lookup: Lookup) {
-        self.lookups.begin(request_id, lookup);
+    pub(super) fn begin_lookup(&mut self, request_id: u64, branch: String) {
+        self.lookups.begin(request_id, branch);
     }
 
     pub(super) fn widen(&mut self, replica: &mut Replica, request_id: u64, scope: Scope) {
@@ -299,6 +302,7 @@ impl ScopedSync {
     pub(super) fn cancel_request(&mut self, request_id: u64) {
         self.barriers.remove(&request_id);
         self.lookups.cancel(request_id);
+        self.merge_bases.cancel_request(request_id);
     }
 
     pub(super) fn fail_barriers(&mut self, replica: &mut Replica, error: &SyncError) {
@@ -309,6 +313,7 @@ impl ScopedSync {
 
     pub(super) fn fail_lookups(&mut self, replica: &mut Replica, error: &SyncError) {
         self.lookups.fail_all(replica, error);
+        self.merge_bases.fail_requests(replica, error);
     }
 
     pub(super) fn handle_fetched(&mut self, replica: &mut Replica, reply: FetchReply) {
@@ -343,6 +348,9 @@ impl ScopedSync {
         query_id: u64,
         listing: Listing,
     ) {
+        if self.merge_bases.handle_listing(replica, query_id, &listing) {
+            return;
+        }
         if let Some(request_id) = self.lookups.find_request_id(query_id) {
             let depth = self.rules.get_first_depth();
             return self.lookups.handle_listing(
@@ -487,8 +495,9 @@ impl ScopedSync {
         other_hubs: impl Iterator<Item = HubAddress>,
     ) -> Vec<ScopeOutput> {
         let mut outputs = Vec::new();
+        self.merge_bases.withdraw_abandoned_queries(replica);
         let has_request_by_id =
-            replica.list_awaited_manifests().len() > 0 || self.lookups.get_miss_count().is_some();
+            replica.list_awaited_manifests().len() > 0 || self.merge_bases.has_requests();
         let Some(connection) = connections[0].filter(|_| is_readable || has_request_by_id) else {
             return outputs;
         };
@@ -503,7 +512,7 @@ impl ScopedSync {
         if matches!(self.stage, Stage::Timeline { .. }) {
             let demand = Demand {
                 is_awaited: self.is_tip_awaited || self.has_requests(),
-                query_miss_count: self.lookups.get_miss_count(),
+                query_miss_count: self.merge_bases.get_miss_count(),
             };
             let get_previous_tip = |id| *self.requested_tips.get(&id)?;
             self.fetcher
@@ -522,13 +531,14 @@ impl ScopedSync {
         if is_readable || !matches!(self.stage, Stage::Timeline { .. }) {
             self.send_query(replica, connection);
         }
-        self.lookups.advance(
-            replica,
-            connection,
-            is_readable,
-            &self.fetcher,
-            &mut outputs,
-        );
+        if is_readable {
+            (self.lookups).advance(replica, connection, &self.fetcher.closure, &mut outputs);
+        }
+        // Merge bases cannot be stale, but a hub's lack of a head is final on a leaf that is not serving.
+        if is_readable || replica.get_state() == NodeState::Serving {
+            let source = self.fetcher.get_source(connection);
+            self.merge_bases.send_queries(replica, source);
+        }
         self.barriers.retain(|&request_id, barrier| {
             let Barrier::Fetching(ids) = barrier else {
                 return true;

@@ -7,8 +7,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use rand::{Rng, SeedableRng};
 use weir_store::disk::MemoryDisk;
 use weir_sync::{
-    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, JobKind, Message,
-    ParsedFrame, Response, StateMachine, SyncError, Time, parse_frame_header,
+    Action, ConnectionId, Endpoint, FRAME_HEADER_BYTES, Inbound, Input, Job, JobClass, JobKind,
+    Message, ParsedFrame, Response, StateMachine, SyncError, Time, parse_frame_header,
 };
 
 const LATENCY: Duration = Duration::from_millis(1);
@@ -28,6 +28,12 @@ pub(crate) struct Node {
     pub is_paused: bool,
     /// The jobs that do not finish while this is set.
     pub hung_job_kind: Option<JobKind>,
+    /// The same for a class of clients' jobs.
+    pub hung_job_class: Option<JobClass>,
+    /// The class whose optional jobs are refused.
+    pub overloaded_job_class: Option<JobClass>,
+    /// The class of each job that was started for a client.
+    pub job_classes: Vec<JobClass>,
     /// How long each flush of the store or the tip log takes.
     pub flush_time: Duration,
     /// The bytes a second of a first-in, first-out link that all of the node's connections send through.
@@ -54,6 +60,10 @@ impl Node {
         let is_dropped = |(_, job): &mut (Time, Job)| job.kind() == kind;
         self.jobs.extract_if(.., is_dropped).count()
     }
+}
+
+fn is_hung(job: &Job, kind: Option<JobKind>, class: Option<JobClass>) -> bool {
+    Some(job.kind()) == kind || (class.is_some() && job.class() == class)
 }
 
 enum Packet {
@@ -100,6 +110,9 @@ impl Network {
             relay: None,
             is_paused: false,
             hung_job_kind: None,
+            hung_job_class: None,
+            overloaded_job_class: None,
+            job_classes: Vec::new(),
             flush_time: JOB_TIME,
             link_rate: None,
             link_free_time: Time::ZERO,
@@ -299,7 +312,7 @@ impl Network {
                 let jobs = node
                     .jobs
                     .iter()
-                    .filter(|(_, job)| Some(job.kind()) != node.hung_job_kind);
+                    .filter(|(_, job)| !is_hung(job, node.hung_job_kind, node.hung_job_class));
                 jobs.map(|(time, _)| *time).chain(
                     node.machine
                         .as_ref()
@@ -371,10 +384,12 @@ impl Network {
         let Some(machine) = node.machine.as_mut().filter(|_| !node.is_paused) else {
             return;
         };
-        let is_due =
-            |(time, job): &mut (Time, Job)| *time <= now && Some(job.kind()) != node.hung_job_kind;
+        let is_due = |(time, job): &mut (Time, Job)| {
+            *time <= now && !is_hung(job, node.hung_job_kind, node.hung_job_class)
+        };
         for (_, job) in node.jobs.extract_if(.., is_due) {
-            let input = Input::JobFinished(job.run());
+            let is_refused = job.is_optional() && job.class() == node.overloaded_job_class;
+            let input = Input::JobFinished(if is_refused { job.refuse() } else { job.run() });
             measure_time(&mut node.busy_time, || machine.handle_input(now, input));
             node.needs_poll = true;
         }
@@ -417,6 +432,7 @@ impl Network {
             }
             Action::Close { connection } => self.close(&(name.to_owned(), connection)),
             Action::RunJob(job) => {
+                node.job_classes.extend(job.class());
                 let duration = if job.is_flush() {
                     node.flush_time
                 } else {

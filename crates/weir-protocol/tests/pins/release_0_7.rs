@@ -1,0 +1,15 @@
+//! A sample of each variant that 0.7.0 adds. Append new ones.
+
+use weir_format::Id;
+use weir_protocol::Message;
+
+pub(crate) fn list_messages() -> Vec<Message> {
+    vec![
+        Message::FindOptionalMergeBases {
+            request_id: 1,
+            heads: [Id([1; 32]), Id([2; 32])],
+        },
+        Message::QueryRefused { request_id: 1 },
+        Message::CancelQuery { request_id: 1 },
+    ]
+}

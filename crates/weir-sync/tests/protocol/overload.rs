@@ -1,0 +1,157 @@
+//! Queries for merge bases on hubs that are too busy to answer them.
+
+use weir_format::Id;
+use weir_sync::{ErrorCode, Input, JobClass, Request, Response, Scope, Tuning};
+
+use crate::support::*;
+
+const LEAVES: [&str; 2] = ["leaf-1", "leaf-2"];
+
+/// Starts [`LEAVES`] on `hub-a`, and returns a chain of manifests that they lack. Only the query of its first and last
+/// ones is long.
+fn start_with_chain() -> (Cluster, Vec<Id>) {
+    let tuning = Tuning {
+        max_short_query_lookup_count: 100,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::start_with(3, tuning);
+    let mut records = vec![make_manifest("task", &[], None, &[])];
+    for index in 0..200 {
+        records.push(make_manifest("task", &[records[index].id], None, &[]));
+    }
+    cluster.push_to_hub("hub-a", &records).unwrap();
+    for leaf in LEAVES {
+        cluster.start_leaf_with(leaf, "hub-a", |options| {
+            options.scope = Some(Scope {
+                branches: vec!["trunk".to_owned()],
+                depth: Some(1),
+                revisions: Vec::new(),
+            });
+        });
+        assert_eq!(cluster.request(leaf, Request::Pull), Ok(Response::Done));
+    }
+    cluster.run_for(seconds(0.5));
+    (cluster, records.iter().map(|record| record.id).collect())
+}
+
+/// Returns how many short and long queries all hubs have started.
+fn count_query_jobs(cluster: &Cluster) -> [usize; 2] {
+    [JobClass::Query, JobClass::LongQuery].map(|expected_class| {
+        let classes = (cluster.network.nodes.values()).flat_map(|node| &node.job_classes);
+        classes.filter(|&&class| class == expected_class).count()
+    })
+}
+
+#[test]
+fn equal_queries_share_one_walk_which_delays_no_short_query_and_moves_no_leaf() {
+    let (mut cluster, ids) = start_with_chain();
+    cluster.network.get_node("hub-a").hung_job_class = Some(JobClass::LongQuery);
+    let dial_count = cluster.network.get_node(LEAVES[0]).dial_count;
+    let mut requests = Vec::new();
+    for heads in [[ids[0], ids[200]], [ids[200], ids[0]]].repeat(10) {
+        for leaf in LEAVES {
+            let request = Request::FindOptionalMergeBases { heads };
+            requests.push((leaf, cluster.begin_request(leaf, request)));
+        }
+        cluster.run_for(seconds(0.5));
+    }
+    assert_eq!(count_query_jobs(&cluster), [1, 1]);
+    assert_eq!(cluster.network.get_node(LEAVES[0]).dial_count, dial_count);
+    let heads = [ids[0], ids[1]];
+    let expected = Ok(Response::MergeBases(vec![ids[0]]));
+    let result = cluster.request(LEAVES[0], Request::FindMergeBases { heads });
+    assert_eq!(result, expected);
+
+    cluster.network.get_node("hub-a").hung_job_class = None;
+    for (leaf, request_id) in requests {
+        assert_eq!(cluster.wait_for_reply(leaf, request_id), expected);
+    }
+    let heads = [ids[0], ids[200]];
+    let result = cluster.request(LEAVES[1], Request::FindMergeBases { heads });
+    assert_eq!((result, count_query_jobs(&cluster)), (expected, [2, 1]));
+}
+
+#[test]
+fn an_overloaded_hub_refuses_only_optional_queries_and_the_leaf_backs_off() {
+    let (mut cluster, ids) = start_with_chain();
+    cluster.network.get_node("hub-a").overloaded_job_class = Some(JobClass::LongQuery);
+    let heads = [ids[0], ids[200]];
+    for _ in 0..100 {
+        let result = cluster.request(LEAVES[0], Request::FindOptionalMergeBases { heads });
+        assert_eq!(result.unwrap_err().code, ErrorCode::Overloaded);
+        cluster.run_for(seconds(0.05));
+    }
+    let [short_count, refused_count] = count_query_jobs(&cluster);
+    assert!(
+        short_count == 1 && (3..=6).contains(&refused_count),
+        "{short_count} and {refused_count} jobs"
+    );
+
+    // The required query joins a job that the hub is about to refuse.
+    cluster.network.get_node("hub-a").hung_job_class = Some(JobClass::LongQuery);
+    cluster.run_for(seconds(10.0));
+    let optional_id = cluster.begin_request(LEAVES[0], Request::FindOptionalMergeBases { heads });
+    cluster.run_for(seconds(0.1));
+    let required_ids =
+        LEAVES.map(|leaf| cluster.begin_request(leaf, Request::FindMergeBases { heads }));
+    cluster.run_for(seconds(0.1));
+    cluster.network.get_node("hub-a").hung_job_class = None;
+    assert!(cluster.wait_for_reply(LEAVES[0], optional_id).is_err());
+    for (leaf, request_id) in LEAVES.into_iter().zip(required_ids) {
+        let result = cluster.wait_for_reply(leaf, request_id);
+        assert_eq!(result, Ok(Response::MergeBases(vec![ids[0]])));
+    }
+}
+
+#[test]
+fn a_query_ends_with_its_last_request_or_its_connection() {
+    for is_killed in [false, true] {
+        let (mut cluster, ids) = start_with_chain();
+        let dial_count = cluster.network.get_node(LEAVES[0]).dial_count;
+        cluster.network.get_node("hub-a").hung_job_class = Some(JobClass::Query);
+        // Without their withdrawal, these would exceed the hub's limit on unanswered requests.
+        for &id in &ids[..if is_killed { 1 } else { 50 }] {
+            let heads = [id, ids[200]];
+            let request_id = cluster.begin_request(LEAVES[0], Request::FindMergeBases { heads });
+            cluster.run_for(seconds(0.01));
+            match is_killed {
+                true => cluster.network.kill(LEAVES[0]),
+                false => {
+                    (cluster.network).give_input(LEAVES[0], Input::CancelRequest { request_id })
+                }
+            }
+        }
+        cluster.run_for(seconds(0.1));
+        cluster.network.get_node("hub-a").hung_job_class = None;
+        cluster.run_for(seconds(0.1));
+        let expected_counts = [if is_killed { 1 } else { 50 }, 0];
+        assert_eq!(count_query_jobs(&cluster), expected_counts);
+        assert_eq!(cluster.network.get_node(LEAVES[0]).dial_count, dial_count);
+    }
+}
+
+#[test]
+fn a_query_that_joins_a_cancelled_job_is_answered() {
+    let (mut cluster, ids) = start_with_chain();
+    cluster.network.get_node("hub-a").hung_job_class = Some(JobClass::Query);
+    let heads = [ids[0], ids[1]];
+    let request_id = cluster.begin_request(LEAVES[0], Request::FindOptionalMergeBases { heads });
+    cluster.run_for(seconds(0.1));
+    (cluster.network).give_input(LEAVES[0], Input::CancelRequest { request_id });
+    cluster.run_for(seconds(0.1));
+    let request_id = cluster.begin_request(LEAVES[1], Request::FindOptionalMergeBases { heads });
+    cluster.run_for(seconds(0.1));
+    cluster.network.get_node("hub-a").hung_job_class = None;
+    let result = cluster.wait_for_reply(LEAVES[1], request_id);
+    assert_eq!(result, Ok(Response::MergeBases(vec![ids[0]])));
+}
+
+#[test]
+fn a_leaf_asks_ever_less_often_about_a_manifest_that_no_hub_has() {
+    let (mut cluster, ids) = start_with_chain();
+    let heads = [ids[0], Id([7; 32])];
+    cluster.begin_request(LEAVES[0], Request::FindOptionalMergeBases { heads });
+    cluster.run_for(seconds(10.0));
+    let [query_count, _] = count_query_jobs(&cluster);
+    assert!((10..60).contains(&query_count), "{query_count} queries");
+}
