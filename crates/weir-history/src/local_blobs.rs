@@ -39,4 +39,8 @@ impl Repository for LocalBlobRepository {
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>> {
         self.repository.get_graph_node(id)
     }
+
+    fn get_local_store(&self) -> Option<&weir_store::Store> {
+        self.repository.get_local_store()
+    }
 }

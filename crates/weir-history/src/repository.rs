@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use weir_format::{Artifact, Id, Manifest, Record, Reference};
+use weir_store::Store;
 
 use crate::Result;
 
@@ -51,6 +52,11 @@ pub trait Repository: Send + Sync {
 
     /// Returns the graph node of the manifest `id`, or `None` if it is not visible.
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>>;
+
+    /// Returns a store with the same graph, whose mainline index then shortens walks.
+    fn get_local_store(&self) -> Option<&Store> {
+        None
+    }
 }
 
 /// The destination of new artifacts.

@@ -51,6 +51,10 @@ impl Repository for Store {
             time_microseconds: info.time_microseconds,
         }))
     }
+
+    fn get_local_store(&self) -> Option<&Store> {
+        Some(self)
+    }
 }
 
 impl From<StoreError> for HistoryError {
@@ -70,6 +74,12 @@ impl StoreSink {
     /// Takes the store's single writer.
     pub fn new(writer: StoreWriter) -> Self {
         Self(Mutex::new(writer))
+    }
+
+    /// Flushes, and extends the store's mainline index to `tip`, as a node does for each tip of `branch`.
+    pub fn index_mainline(&self, branch: &str, tip: Id) -> Result<()> {
+        self.0.lock().request_mainline_index(branch, tip);
+        self.flush()
     }
 }
 

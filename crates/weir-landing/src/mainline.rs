@@ -1,14 +1,15 @@
 //! An index of a tip's ancestors, which finds a source's merge bases by visiting only the source's own commits.
 //!
 //! Each ancestor is labelled with the first mainline commit that contains it. The index starts with the tip alone and
-//! grows at both ends: upwards with each landing, and downwards as far as the oldest fork point that was asked for.
+//! grows at both ends: upwards with each landing, and downwards as far as the oldest fork point that was asked for,
+//! or as far as the store's own index, which has the labels below.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
 use foldhash::{HashMap, HashSet};
 use weir_format::Id;
 use weir_history::{CopyIndex, CopyKey, CopyMatcher, HistoryError};
-use weir_store::ManifestInfo;
+use weir_store::{Mainline, ManifestInfo};
 
 use crate::job::JobContext;
 
@@ -41,7 +42,8 @@ pub(crate) struct Divergence {
     pub(crate) mainline_children: Vec<Id>,
 }
 
-/// The first mainline commit that contains a manifest. Its `number` is one more than its first parent's.
+/// The first mainline commit that contains a manifest. Its `number` is one more than its first parent's, or any
+/// amount more in the store's index.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Label {
     number: i64,
@@ -79,6 +81,9 @@ pub(crate) struct MainlineIndex {
     /// By generation: the manifests from which every ancestor without a label descends, each with the least label of
     /// its visited children.
     frontier: BTreeMap<(u64, Id), (Label, ManifestInfo)>,
+    /// The first commit of the store's index that the frontier has reached, with its number. No other field has its
+    /// ancestors, except that `frontier` may.
+    stored_mainline: Option<(Mainline, i64)>,
     tip_number: i64,
     /// The least number in `labels`.
     oldest_number: i64,
@@ -92,6 +97,7 @@ impl MainlineIndex {
             copies: CopyIndex::default(),
             skipped_labels: Vec::new(),
             frontier: BTreeMap::new(),
+            stored_mainline: None,
             tip_number: 0,
             oldest_number: 0,
         };
@@ -168,17 +174,69 @@ impl MainlineIndex {
         matcher.find_copy(commit.id, candidates)
     }
 
+    /// Returns the label of `id`, once the index has been extended to its generation.
+    fn find_label(&self, context: &JobContext, id: Id) -> Result<Option<Label>, HistoryError> {
+        match self.labels.get(&id) {
+            Some(&label) => Ok(Some(label)),
+            None => self.find_stored_label(context, id),
+        }
+    }
+
+    fn find_stored_label(
+        &self,
+        context: &JobContext,
+        id: Id,
+    ) -> Result<Option<Label>, HistoryError> {
+        let Some((mainline, number)) = &self.stored_mainline else {
+            return Ok(None);
+        };
+        let Some(position) = context.store.find_mainline_position(mainline, id)? else {
+            return Ok(None);
+        };
+        let distance = mainline.get_tip_position().ordinal - position.ordinal;
+        Ok(Some(Label {
+            number: number - distance as i64,
+            id: context.store.get_mainline_commit(position)?,
+        }))
+    }
+
+    /// Returns the manifests in the store's index that may be copies of `commits`, or `None` if `effort` runs out.
+    fn find_stored_candidates(
+        &self,
+        context: &JobContext,
+        commits: &[ManifestInfo],
+        effort: &mut Effort,
+    ) -> Result<Option<CopyIndex>, HistoryError> {
+        let mut candidates = CopyIndex::default();
+        if let Some((mainline, _)) = &self.stored_mainline {
+            let commits = commits
+                .iter()
+                .map(|commit| (commit.id, commit.time_microseconds));
+            for info in context.store.list_possible_copies(mainline, commits)? {
+                if !effort.try_spend() {
+                    return Ok(None);
+                }
+                candidates.insert(make_copy_key(&info));
+            }
+        }
+        Ok(Some(candidates))
+    }
+
     /// Returns each of `commits`, children first, of which the tip has a copy, with that copy. Leaves out their ancestors.
     fn list_copies(
         &self,
         context: &JobContext,
         commits: &[ManifestInfo],
+        stored_candidates: &CopyIndex,
     ) -> Result<Vec<(Id, Id)>, HistoryError> {
         let mut matcher = CopyMatcher::new(&context.history);
         let (mut copies, mut copied_ids) = (Vec::new(), HashSet::<Id>::default());
         for commit in commits {
             if !copied_ids.contains(&commit.id) {
-                let Some(copy) = self.find_copy(&mut matcher, commit, i64::MIN)? else {
+                let candidates = [&self.copies, stored_candidates]
+                    .into_iter()
+                    .flat_map(|index| index.iterate_candidates(make_copy_key(commit)));
+                let Some(copy) = matcher.find_copy(commit.id, candidates)? else {
                     continue;
                 };
                 copies.push((commit.id, copy));
@@ -233,6 +291,7 @@ impl MainlineIndex {
         self.labels.retain(|_, label| label.number > cutoff);
         self.copies.retain(|id| self.labels.contains_key(&id));
         self.frontier.retain(|_, (label, _)| label.number > cutoff);
+        self.stored_mainline = None;
         self.add_to_frontier(info, label);
         self.oldest_number = cutoff;
         Ok(())
@@ -263,13 +322,14 @@ impl MainlineIndex {
             }
             let info = queued_infos.remove(&id).expect("each id is queued once");
             let is_own_branch = info.branch == source_branch;
+            let label = self.find_label(context, id)?;
             if let [parent] = info.parents[..]
                 && is_own_branch
-                && self.labels.get(&id).is_none_or(|label| label.id != id)
+                && label.is_none_or(|label| label.id != id)
             {
                 children.entry(parent).or_default().push(id);
             }
-            let Some(&label) = self.labels.get(&id) else {
+            let Some(label) = label else {
                 for &parent in &info.parents {
                     if seen_ids.insert(parent) {
                         let parent_info = context.read_info(parent)?;
@@ -324,8 +384,17 @@ impl MainlineIndex {
         )? {
             return Ok(None);
         }
-        for (id, copy) in self.list_copies(context, &commits)?.into_iter().rev() {
-            let label = self.labels[&copy];
+        let Some(stored_candidates) =
+            self.find_stored_candidates(context, &commits, &mut effort)?
+        else {
+            return Ok(None);
+        };
+        for (id, copy) in self
+            .list_copies(context, &commits, &stored_candidates)?
+            .into_iter()
+            .rev()
+        {
+            let label = (self.find_label(context, copy)?).expect("a candidate has a label");
             common_ancestors.push((copy, label));
             if id != source && copy != label.id && continued_ids.insert(label.id) {
                 continued_landings.insert(0, label.id);
@@ -361,6 +430,21 @@ impl MainlineIndex {
             }
             // The reads come first, so that an error leaves the index whole.
             let label = *label;
+            let is_stored = match &self.stored_mainline {
+                Some((mainline, _)) => {
+                    (context.store.find_mainline_position(mainline, info.id)?).is_some()
+                }
+                None if label.id == info.id => {
+                    let mainline = context.store.find_mainline(info.id)?;
+                    self.stored_mainline = mainline.map(|mainline| (mainline, label.number));
+                    self.stored_mainline.is_some()
+                }
+                None => false,
+            };
+            if is_stored {
+                self.frontier.pop_last();
+                continue;
+            }
             let parents = read_labelled_parents(context, info, label)?;
             let copy_key = make_copy_key(info);
             self.frontier.pop_last();
@@ -388,7 +472,7 @@ impl MainlineIndex {
     ) -> Result<bool, HistoryError> {
         // A copy may lie below the fork point, on a branch that has landed since.
         let lowest_generation = min_generation.saturating_sub(CopyIndex::MAX_GENERATION_OFFSET);
-        while self.frontier.len() > 1
+        while (self.frontier.len() > 1 || self.stored_mainline.is_some())
             && let Some((&(generation, _), _)) = (self.frontier)
                 .range((lowest_generation, Id([0; 32]))..)
                 .rfind(|(_, (label, _))| label.number > fork_number)

@@ -73,6 +73,10 @@ impl Repository for ProposalView {
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>, HistoryError> {
         self.store.get_graph_node(id)
     }
+
+    fn get_local_store(&self) -> Option<&Store> {
+        Some(&self.store)
+    }
 }
 
 /// A [`ProposalView`] whose reads fail once they exceed [`MAX_INLINE_READ_BYTES`].
@@ -114,5 +118,9 @@ impl Repository for MeteredView {
 
     fn get_graph_node(&self, id: Id) -> Result<Option<GraphNode>, HistoryError> {
         self.view.get_graph_node(id)
+    }
+
+    fn get_local_store(&self) -> Option<&Store> {
+        self.view.get_local_store()
     }
 }

@@ -31,6 +31,7 @@ mod error;
 mod format_file;
 mod index;
 mod log;
+mod mainline;
 mod options;
 mod schema;
 mod set_hash;
@@ -50,6 +51,7 @@ pub use log::{
     END_MARKER_NAME, FlushJob, FlushResult, FlushWitness, FrameCopy, IntactFrames,
     read_unless_damaged,
 };
+pub use mainline::{Mainline, MainlinePosition};
 pub use options::StoreOptions;
 pub use store::Store;
 pub use types::{

@@ -302,6 +302,9 @@ impl TipTable {
                 .staged
                 .pop_front_if(|(position, _)| replica.storage.is_durable(*position))
             {
+                if matches!(self.stage, RecordStage::Stored) || !replica.is_hub() {
+                    replica.storage.request_mainline_index(&record);
+                }
                 durable_records.push(record.clone());
                 tips.durable = Some(record);
             }

@@ -2,13 +2,17 @@
 //!
 //! Both walks propagate marks from heads to ancestors, highest generation first, and visit a node again when its
 //! marks change. So their results are right in any order, and generations only decide how early they can stop.
+//! With exact generations they stop at the commits of an indexed mainline, so they visit only the heads' own commits.
 
 use std::collections::BinaryHeap;
 
 use foldhash::{HashMap, HashSet};
 use weir_format::Id;
 
-use crate::{CopyIndex, CopyKey, CopyMatcher, GraphNode, History, HistoryError, Result};
+use super::mainline_marks::MainlineMarks;
+use crate::{
+    AncestorSet, CopyIndex, CopyKey, CopyMatcher, GraphNode, History, HistoryError, Result,
+};
 
 const LEFT: u8 = 1;
 const RIGHT: u8 = 2;
@@ -106,7 +110,9 @@ impl<'a> Ancestry<'a> {
         heads.sort_unstable();
         heads.dedup();
         let indexes = self.load_heads(&heads)?;
-        let min_generation = if self.has_exact_generations(&indexes) {
+        let is_exact = self.has_exact_generations(&indexes);
+        let mut mainline_marks = self.create_mainline_marks::<Vec<u64>>(is_exact);
+        let min_generation = if is_exact {
             indexes
                 .iter()
                 .map(|&index| self.get_generation(index))
@@ -133,7 +139,17 @@ impl<'a> Ancestry<'a> {
             && let Some(index) = queue.pop()
             && self.get_generation(index) >= min_generation
         {
-            let bits = reaching_heads[&index].clone();
+            let position = mainline_marks.find_position(self.vertices[index].id)?;
+            let bits = reaching_heads.get_mut(&index).expect("it was queued");
+            let inherited_bits = mainline_marks.get_marks(position).into_iter().flatten();
+            for (word, inherited_word) in bits.iter_mut().zip(inherited_bits) {
+                *word |= inherited_word;
+            }
+            let bits = bits.clone();
+            if let Some(position) = position.filter(|position| position.is_mainline_commit) {
+                mainline_marks.add_commit(position, bits);
+                continue;
+            }
             for parent in self.load_parents(index)? {
                 let parent_bits = reaching_heads
                     .entry(parent)
@@ -198,29 +214,42 @@ impl<'a> Ancestry<'a> {
         }
         let mut candidates = Vec::new();
         let mut min_copy_generation = 0;
+        let mut mainline_marks = self.create_mainline_marks::<u8>(is_exact);
+        // Whether each side has active ancestors below a mainline commit, which are not queued.
+        let mut mainline_activity = [false; 2];
         loop {
             // In exact order, a new base needs an active vertex of each side. That spares the walk down an old
             // branch that one side has merged, except for the generations in which it may have a copy.
-            let active_side_count = queue
-                .active_counts
-                .iter()
-                .filter(|&&count| count > 0)
-                .count();
-            if active_side_count == 0 {
+            if queue.active_counts == [0; 2] {
                 break;
             }
+            let are_both_active =
+                (0..2).all(|side| queue.active_counts[side] > 0 || mainline_activity[side]);
             let index = queue.pop().expect("an active vertex is queued");
             let generation = self.get_generation(index);
-            if active_side_count == 2 {
+            if are_both_active {
                 min_copy_generation = generation.saturating_sub(CopyIndex::MAX_GENERATION_OFFSET);
             } else if is_exact && generation <= min_copy_generation {
                 break;
+            }
+            let position = mainline_marks.find_position(self.vertices[index].id)?;
+            if let Some(inherited) = mainline_marks.get_marks(position) {
+                *marks.entry(index).or_default() |= inherited;
             }
             let is_common = marks[&index] == LEFT | RIGHT;
             if is_common || self.vertices[index].node.is_none() {
                 candidates.push(index);
             }
             let inherited = marks[&index] | if is_common { STALE } else { 0 };
+            if let Some(position) = position.filter(|position| position.is_mainline_commit) {
+                mainline_marks.add_commit(position, inherited);
+                for (is_active, is_added) in
+                    mainline_activity.iter_mut().zip(get_activity(inherited))
+                {
+                    *is_active |= is_added;
+                }
+                continue;
+            }
             for parent in self.load_parents(index)? {
                 let parent_marks = marks.entry(parent).or_default();
                 if inherited & !*parent_marks != 0 {
@@ -255,23 +284,75 @@ impl<'a> Ancestry<'a> {
             return Err(HistoryError::HistoryMissing { missing });
         }
         bases.sort_unstable();
-        let copies = self.find_copies(&marks, is_exact)?;
+        self.mark_possible_copies(&mainline_marks, &bases, &mut marks)?;
+        // The result must depend neither on which side is the left one, nor on how much of a side was visited.
+        let [left_key, right_key] = [left, right].map(|heads| {
+            let keys = heads
+                .iter()
+                .map(|id| (self.get_generation(self.indexes[id]), *id));
+            keys.max()
+        });
+        let sides = if left_key < right_key {
+            [LEFT, RIGHT]
+        } else {
+            [RIGHT, LEFT]
+        };
+        let copies = self.find_copies(&marks, sides, is_exact)?;
         if copies.is_empty() {
             return Ok(bases);
         }
         self.add_copies_to_bases(bases, copies, &[left, right].concat())
     }
 
+    fn create_mainline_marks<Marks>(&self, is_exact: bool) -> MainlineMarks<'a, Marks> {
+        let store = self.history.repository().get_local_store();
+        MainlineMarks::new(store.filter(|_| is_exact))
+    }
+
+    /// Adds to `marks` the unvisited ancestors of just one side that may be copies of a vertex of just the other.
+    fn mark_possible_copies(
+        &mut self,
+        mainline_marks: &MainlineMarks<'_, u8>,
+        bases: &[Id],
+        marks: &mut HashMap<usize, u8>,
+    ) -> Result<()> {
+        let Some((store, mainline, &side @ (LEFT | RIGHT))) = mainline_marks.get_newest_commit()
+        else {
+            return Ok(());
+        };
+        let other_entries = marks
+            .iter()
+            .filter(|&(_, &marks)| marks == side ^ (LEFT | RIGHT));
+        let other_commits = other_entries.filter_map(|(&index, _)| {
+            let Vertex { id, node, .. } = &self.vertices[index];
+            Some((*id, node.as_ref()?.time_microseconds))
+        });
+        let candidates = store.list_possible_copies(mainline, other_commits)?;
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        let mut common_ancestors = AncestorSet::new(store, bases.iter().copied())?;
+        for candidate in candidates {
+            if !common_ancestors.contains(&candidate)? {
+                marks.entry(self.load_vertex(candidate.id)?).or_insert(side);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the pairs of copies among the vertices that only one side reaches, without most ancestors of a pair.
-    fn find_copies(&self, marks: &HashMap<usize, u8>, is_exact: bool) -> Result<Vec<[Id; 2]>> {
-        let mut sides = [LEFT, RIGHT].map(|side| {
+    /// `sides` has the side with the lower head first, and each pair has it last.
+    fn find_copies(
+        &self,
+        marks: &HashMap<usize, u8>,
+        sides: [u8; 2],
+        is_exact: bool,
+    ) -> Result<Vec<[Id; 2]>> {
+        let [lower_side, mut higher_side] = sides.map(|side| {
             let entries = marks.iter().filter(|&(_, &marks)| marks == side);
             let vertices = entries.map(|(&index, _)| &self.vertices[index]);
             Vec::from_iter(vertices.filter_map(|vertex| Some((vertex.id, vertex.node.as_ref()?))))
         });
-        // The result must not depend on which side is the left one.
-        sides.sort_by_key(|side| (side.len(), side.iter().map(|&(id, _)| id).min()));
-        let [smaller_side, mut larger_side] = sides;
         let make_key = |id, node: &GraphNode| CopyKey {
             generation: if is_exact { node.generation } else { 0 },
             time_microseconds: node.time_microseconds,
@@ -279,7 +360,7 @@ impl<'a> Ancestry<'a> {
         };
         let mut index = CopyIndex::default();
         let mut unread_keys = HashMap::default();
-        for (id, node) in smaller_side {
+        for (id, node) in lower_side {
             index.insert(make_key(id, node));
             unread_keys.insert(id, make_key(id, node));
         }
@@ -296,9 +377,9 @@ impl<'a> Ancestry<'a> {
                 .to_owned())
         };
         let mut matcher = CopyMatcher::new(self.history);
-        larger_side.sort_unstable_by_key(|&(id, node)| (node.generation, id));
+        higher_side.sort_unstable_by_key(|&(id, node)| (node.generation, id));
         let (mut copies, mut earlier_ids) = (Vec::new(), HashSet::<Id>::default());
-        for (id, node) in larger_side.into_iter().rev() {
+        for (id, node) in higher_side.into_iter().rev() {
             if !earlier_ids.contains(&id) {
                 let key = make_key(id, node);
                 if index.iterate_candidates(key).next().is_none() {

@@ -11,7 +11,7 @@ use weir_format::{GIT_HEADERS_EXTENSION, Id, Manifest, ManifestHeader};
 
 use crate::{History, HistoryError, REF_EXTENSION, Result, find_submodules};
 
-pub(super) const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
+const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 /// The difference in generation up to which all manifests of one second are candidates.
 const MAX_NEAR_GENERATION_OFFSET: u64 = 32;
 /// How many other manifests of that second are candidates. A rebase gives many commits one second.

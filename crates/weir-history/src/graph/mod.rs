@@ -1,5 +1,6 @@
 //! Walks over the history graph.
 
+mod ancestor_set;
 mod ancestry;
 mod closed_heads;
 mod copies;
@@ -7,9 +8,11 @@ mod known_bases;
 mod landing_index;
 mod log;
 mod mainline;
+mod mainline_marks;
 mod spans;
 mod walk_trace;
 
+pub use self::ancestor_set::AncestorSet;
 pub(crate) use self::ancestry::Ancestry;
 pub use self::closed_heads::{DELETED_REF_VALUE, MAX_COMPARED_CLOSED_HEAD_COUNT, REF_EXTENSION};
 pub use self::copies::{CopyIndex, CopyKey, CopyMatcher};

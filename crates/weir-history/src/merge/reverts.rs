@@ -97,4 +97,8 @@ impl Repository for UnstoredManifests {
         }
         self.history.repository().get_graph_node(id)
     }
+
+    fn get_local_store(&self) -> Option<&weir_store::Store> {
+        self.history.repository().get_local_store()
+    }
 }

@@ -66,6 +66,13 @@ impl Graph {
         ancestors
     }
 
+    fn find_merge_bases(&self, left: Id, right: Id) -> Vec<Id> {
+        let common_ids = &self.list_ancestors(left) & &self.list_ancestors(right);
+        let read_parents = |&id| self.context.read_info(id).unwrap().parents;
+        let earlier_ids = BTreeSet::from_iter(common_ids.iter().flat_map(read_parents));
+        Vec::from_iter(&common_ids - &earlier_ids)
+    }
+
     fn create_index(&self, tip: Id) -> MainlineIndex {
         MainlineIndex::new(self.context.read_info(tip).unwrap())
     }
@@ -95,6 +102,7 @@ fn searches_agree_with_a_brute_force_walk() {
                 1 => index
                     .forget_labels(&context, index.tip_number - random.random_range(0..4))
                     .unwrap(),
+                2..4 if seed % 4 > 0 => graph.sink.index_mainline("main", tip).unwrap(),
                 _ => {}
             }
 
@@ -123,11 +131,7 @@ fn searches_agree_with_a_brute_force_walk() {
                 expected_ids,
                 "seed {seed}"
             );
-            assert_eq!(
-                *bases,
-                context.history.find_merge_bases(tip, source).unwrap(),
-                "seed {seed}"
-            );
+            assert_eq!(*bases, graph.find_merge_bases(tip, source), "seed {seed}");
             criss_cross_count += usize::from(bases.len() > 1);
             if random.random_bool(0.6) {
                 let landing = graph.commit("main", &[tip, source]);
@@ -170,6 +174,27 @@ fn cost_follows_the_fork_point_and_not_the_age_of_the_branch() {
 }
 
 #[test]
+fn a_search_takes_few_lookups_at_any_age_once_the_store_has_indexed_the_tip() {
+    let mut graph = Graph::new();
+    let context = graph.context.clone();
+    let (mut tips, mut sources) = (vec![graph.stage_commit("main", &[])], Vec::new());
+    for index in 0..10_000_usize {
+        sources.push(graph.stage_commit("other", &[tips[index.saturating_sub(5)]]));
+        tips.push(graph.stage_commit("main", &[tips[index], sources[index]]));
+    }
+    let tasks = [tips[10], sources[10]].map(|parent| graph.commit("task", &[parent]));
+    let sources = [tasks[0], tasks[1], sources[10]];
+    let expected_relations =
+        sources.map(|source| MainlineIndex::search_exhaustively(&context, tips[10_000], source));
+    graph.sink.index_mainline("main", tips[9_998]).unwrap();
+    for (source, expected) in sources.into_iter().zip(expected_relations) {
+        let mut index = graph.create_index(tips[10_000]);
+        let relation = index.search_with_effort(&context, source, Effort::Limited(16));
+        assert_eq!(relation.unwrap(), Some(expected.unwrap()));
+    }
+}
+
+#[test]
 fn copies_are_bases_whichever_side_has_the_higher_generation() {
     check_copies_are_bases(5);
 }
@@ -183,7 +208,7 @@ fn copies_are_bases_after_many_manifests_that_stand_for_a_ref() {
 
 #[test]
 fn copies_past_the_documented_generation_offset_are_separate_commits() {
-    let [_, is_merge_base] = match_copies(4200, true, true);
+    let [_, is_merge_base] = match_copies(4200, true, true, false);
     assert!(!is_merge_base);
 }
 
@@ -217,13 +242,25 @@ fn check_copies_are_bases(pointer_count: usize) {
 
 fn check_copy_layouts(pointer_count: usize, layouts: &[(bool, bool)]) {
     for &(is_source_higher, is_offset_shared) in layouts {
-        let results = match_copies(pointer_count, is_source_higher, is_offset_shared);
-        assert_eq!(results, [true; 2], "{pointer_count} generations apart");
+        for is_indexed in [false, true] {
+            let results = match_copies(
+                pointer_count,
+                is_source_higher,
+                is_offset_shared,
+                is_indexed,
+            );
+            assert_eq!(results, [true; 2], "{pointer_count} generations apart");
+        }
     }
 }
 
 /// Returns whether the leader's search, and whether a merge, takes one of two copies for the base.
-fn match_copies(pointer_count: usize, is_source_higher: bool, is_offset_shared: bool) -> [bool; 2] {
+fn match_copies(
+    pointer_count: usize,
+    is_source_higher: bool,
+    is_offset_shared: bool,
+    is_indexed: bool,
+) -> [bool; 2] {
     let mut graph = Graph::new();
     let context = graph.context.clone();
     let root = graph.commit("main", &[]);
@@ -258,6 +295,9 @@ fn match_copies(pointer_count: usize, is_source_higher: bool, is_offset_shared: 
         tip = graph.commit("main", &[tip, pointer]);
     }
     let source = graph.commit("task", &[copies[1]]);
+    if is_indexed {
+        graph.sink.index_mainline("main", tip).unwrap();
+    }
     let relation = MainlineIndex::search_exhaustively(&context, tip, source).unwrap();
     let bases = context.history.find_merge_bases(tip, source).unwrap();
     [

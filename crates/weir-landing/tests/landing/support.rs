@@ -347,6 +347,10 @@ impl Fixture {
         }
         let companions = self.host.companions.remove(&record.position);
         for record in [record].into_iter().chain(companions.into_iter().flatten()) {
+            if let Some(tip) = record.get_tip() {
+                self.host.writer.request_mainline_index(&record.branch, tip);
+                self.host.writer.run_jobs().unwrap();
+            }
             self.records.insert(record.branch.clone(), record.clone());
             self.leader.handle_commit(record, &mut self.host);
         }

@@ -52,7 +52,7 @@ pub(crate) enum Table {
     /// Facts about single manifests: a scoped leaf's horizon, and who pushed them.
     Scope,
     /// Ledger pages by number, and their numbers by the keys of their entries. A run without this section has
-    /// zeros in its place, which describe an empty table.
+    /// zeros in its place, which describe an empty table. It also holds the entries of `crate::mainline`.
     Ledgers,
 }
 

@@ -194,7 +194,7 @@ impl Store {
             .collect()
     }
 
-    fn complete_info(
+    pub(crate) fn complete_info(
         &self,
         (mut info, has_parents): (ManifestInfo, bool),
     ) -> Result<ManifestInfo, StoreError> {

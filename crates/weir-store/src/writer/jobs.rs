@@ -9,6 +9,7 @@ use crate::disk::{Access, DiskFile};
 use crate::gate::{GateSnapshot, ScanJob, ScanResult};
 use crate::index::{Layers, Memtable, Run, RunError, write_run};
 use crate::log::{Part, PrewriteJob, sync_summary_file};
+use crate::mainline::MainlineJob;
 use crate::{Priority, Store, StoreError};
 
 /// With more runs than this, lookups are slow, so merges no longer yield to pushes.
@@ -28,6 +29,7 @@ pub struct JobResult(pub(super) Outcome);
 #[derive(Debug)]
 pub(super) enum Task {
     Checkpoint(Box<CheckpointTask>),
+    Mainline(Box<MainlineJob>),
     Merge {
         run_number: u64,
         input_numbers: Vec<u64>,
@@ -64,6 +66,7 @@ pub(super) enum Outcome {
         frozen_count: usize,
         result: Result<u32, StoreError>,
     },
+    Mainline(Result<Box<MainlineJob>, StoreError>),
     Merge {
         run_numbers: Vec<u64>,
         result: Result<Arc<Run>, StoreError>,
@@ -80,6 +83,7 @@ impl BackgroundJob {
         let store = &self.store;
         JobResult(match self.task {
             Task::Checkpoint(task) => task.run(store),
+            Task::Mainline(job) => Outcome::Mainline(job.run(store)),
             Task::Merge {
                 run_number,
                 input_numbers,

@@ -9,6 +9,7 @@ use crate::checkpoint::Checkpoint;
 use crate::gate::ScanResult;
 use crate::index::{Layers, Memtable, Run, Table};
 use crate::log::Tail;
+use crate::mainline::MainlineSchedule;
 use crate::{Store, StoreError};
 
 /// Two, so that small runs are still merged while the largest ones are.
@@ -56,6 +57,7 @@ pub(super) struct Maintenance {
     scan_results: VecDeque<ScanResult>,
     is_prewriting: bool,
     scrub: ScrubSchedule,
+    pub(super) mainline: MainlineSchedule,
     retry_delay_flush_count: u32,
 }
 
@@ -88,6 +90,7 @@ impl Maintenance {
             scan_results: VecDeque::new(),
             is_prewriting: false,
             scrub: ScrubSchedule::new(&state.checkpoint_state),
+            mainline: MainlineSchedule::default(),
             retry_delay_flush_count: 0,
         }
     }
@@ -103,6 +106,7 @@ impl Maintenance {
 
     pub(super) fn request_scrub_steps(&mut self, step_count: u64) {
         self.scrub.set_due_steps(step_count);
+        self.mainline.retry_failed_tips();
         self.retry_delay_flush_count = 0;
     }
 
@@ -162,7 +166,8 @@ impl Maintenance {
                 self.poll_checkpoint(store)
                     .or_else(|| self.poll_merge(store))
                     .or_else(|| self.poll_prewrite(tail?))
-            })?;
+            })
+            .or_else(|| self.poll_mainline(store))?;
         Some(BackgroundJob {
             store: store.clone(),
             task,
@@ -181,6 +186,11 @@ impl Maintenance {
                 frozen_count,
                 result,
             } => self.finish_checkpoint(store, run, frozen_count, result),
+            // Its failure says nothing about the disk's writes, so it delays no other job.
+            Outcome::Mainline(result) => {
+                let result = self.mainline.finish_job(store, result);
+                return store.check_failure().and(result);
+            }
             Outcome::Merge {
                 run_numbers,
                 result,
@@ -386,6 +396,12 @@ impl Maintenance {
             .extend(runs.splice(start..start + run_numbers.len(), [merged_run]));
         self.unpinned_runs
             .extend(layers.unpin_oldest_runs(&store.shared.options));
+    }
+
+    /// Its entries are in memory until the next checkpoint, so it waits while that is due.
+    fn poll_mainline(&mut self, store: &Store) -> Option<Task> {
+        let has_room = self.count_due_checkpoints(store) == 0;
+        has_room.then(|| self.mainline.poll_job().map(Task::Mainline))?
     }
 
     fn poll_prewrite(&mut self, tail: &mut Tail) -> Option<Task> {

@@ -386,7 +386,7 @@ impl StoreWriter {
         Ok(total)
     }
 
-    /// Returns a scan, checkpoint, merge, pre-write or scrub job that is due. Call it until `None` after every
+    /// Returns a scan, checkpoint, merge, pre-write, scrub or mainline job that is due. Call it until `None` after every
     /// `finish_flush`, `promote`, `finish_job` and `request_*`. Jobs may run beside each other and a flush.
     pub fn poll_job(&mut self) -> Option<BackgroundJob> {
         self.maintenance.poll_job(&self.store, Some(&mut self.tail))
@@ -414,6 +414,11 @@ impl StoreWriter {
             .request_scrub_steps((step_count.ceil() as u64).max(1));
         self.maintenance.limit_cold_replay(&self.store);
         self.store.shared.gate.lock().retry_unreadable();
+    }
+
+    /// Makes jobs due that extend the index of [`Store::find_mainline`] to `tip`, the visible tip of `branch`.
+    pub fn request_mainline_index(&mut self, branch: &str, tip: Id) {
+        self.maintenance.mainline.add_tip(branch, tip);
     }
 
     /// Makes a checkpoint due.

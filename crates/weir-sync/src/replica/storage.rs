@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::{Lane, Origin, VersionVector};
+use weir_protocol::BranchRecord;
 use weir_store::gate::Arrival;
 use weir_store::{
     DurableFrame, FlushJob, FlushResult, JobResult, LogPosition, Published, StoreError,
@@ -12,6 +13,7 @@ use weir_store::{
 };
 
 use crate::job::Output;
+use crate::tips::list_branch_records;
 use crate::{ConnectionId, ErrorCode, Job, JobKind, NodeState, Response, SyncError, Time, Tuning};
 
 /// How often a flush is tried while the disk is full.
@@ -53,7 +55,9 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(super) fn new(writer: StoreWriter, next_scrub_time: Time) -> Self {
-        Self {
+        // The tip tables read the same records, and report any error.
+        let records = list_branch_records(writer.store()).unwrap_or_default();
+        let mut storage = Self {
             staged: writer.get_staged_vector(),
             durable: writer.store().get_vector(),
             durable_since_start: VersionVector::default(),
@@ -73,7 +77,11 @@ impl Storage {
             next_scrub_time,
             held_credit: VecDeque::new(),
             flush_waiters: VecDeque::new(),
+        };
+        for record in &records {
+            storage.request_mainline_index(record);
         }
+        storage
     }
 
     pub(crate) fn get_last_sequence(&self, origin: Origin) -> u64 {
@@ -95,6 +103,17 @@ impl Storage {
 
     pub(crate) fn can_resolve_loss(&self) -> bool {
         self.writer.can_resolve_loss()
+    }
+
+    /// Extends the store's mainline index to the tip of the durable `record`, unless the store lacks history.
+    pub(crate) fn request_mainline_index(&mut self, record: &BranchRecord) {
+        if let Some(tip) = record.get_tip()
+            && record.is_branch()
+            && !self.writer.store().is_scoped()
+        {
+            self.writer.request_mainline_index(&record.branch, tip);
+            self.may_have_jobs = true;
+        }
     }
 
     pub(crate) fn request_checkpoint(&mut self) {

@@ -7,6 +7,8 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use crate::usage::read_process_field;
+use std::time::Instant;
+
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rand::seq::index::sample;
@@ -18,7 +20,7 @@ use weir_format::{
     Artifact, Entry, FileState, Id, Kind, Manifest, ManifestHeader, Mode, Record, Reference,
 };
 use weir_history::{GraphNode, History, HistoryError, Repository};
-use weir_store::StoreOptions;
+use weir_store::{HeadQuery, StoreOptions};
 
 use super::open_store;
 use super::pipeline::run_pipeline;
@@ -255,6 +257,16 @@ pub(crate) fn write_history(
     let expected_counts = generator
         .join()
         .map_err(|_| anyhow!("the generator panicked"))??;
+    let query = HeadQuery {
+        branch: Some("main"),
+        ..HeadQuery::default()
+    };
+    let start_time = Instant::now();
+    for head in writer.store().list_heads(query, 1)? {
+        writer.request_mainline_index("main", head.id);
+    }
+    writer.run_jobs()?;
+    report["mainline_index_seconds"] = json!(start_time.elapsed().as_secs_f64());
     let status = writer.store().get_status();
     ensure!((status.visible_count, status.blob_count) == expected_counts);
     report["store"] = json!({
