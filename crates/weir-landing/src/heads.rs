@@ -1,9 +1,9 @@
 //! The heads of a branch, and what its name means without a tip.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::HashSet;
 
 use weir_format::{Id, Manifest, Reference};
-use weir_history::{HistoryError, MAX_COMPARED_CLOSED_HEAD_COUNT, Repository};
+use weir_history::{AncestorSet, HistoryError, MAX_COMPARED_CLOSED_HEAD_COUNT, Repository};
 use weir_store::{HeadQuery, ManifestInfo, Store};
 
 use crate::job::JobContext;
@@ -72,12 +72,19 @@ pub fn select_landed_manifests(
     tip: Id,
     manifests: &[&ManifestInfo],
 ) -> Result<Vec<Id>, HistoryError> {
-    let Some(min_generation) = manifests.iter().map(|info| info.generation).min() else {
+    let Some(oldest) = manifests.iter().min_by_key(|info| info.generation) else {
         return Ok(Vec::new());
     };
-    let ancestors = collect_ancestors(store, vec![tip], min_generation, |_| Ok(false))?;
-    let ids = manifests.iter().map(|info| info.id);
-    Ok(ids.filter(|id| ancestors.contains(id)).collect())
+    let mut ancestors = AncestorSet::new(store, [tip])?;
+    // On a scoped leaf generations are only hints, so every answer gets the longest walk.
+    ancestors.contains(oldest)?;
+    let mut landed_ids = Vec::new();
+    for info in manifests {
+        if ancestors.contains(info)? {
+            landed_ids.push(info.id);
+        }
+    }
+    Ok(landed_ids)
 }
 
 /// Returns whether the visible manifest `id` has been closed, itself or through later commits that are no merges, and neither `tip` nor
@@ -123,34 +130,6 @@ pub fn is_abandoned(store: &Store, id: Id, tip: Option<Id>) -> Result<bool, Hist
         Some(tip) => Ok(select_landed_manifests(store, tip, &[&info])?.is_empty()),
         None => Ok(true),
     }
-}
-
-/// Returns those of `heads` that are proper ancestors of `tip`, in one walk down to the least of their generations.
-pub(crate) fn find_merged_heads(
-    context: &JobContext,
-    tip: Id,
-    heads: &[ManifestInfo],
-) -> Result<Vec<Id>, HistoryError> {
-    let mut remaining_heads: BTreeSet<(u64, Id)> = heads
-        .iter()
-        .filter(|head| head.id != tip)
-        .map(|head| (head.generation, head.id))
-        .collect();
-    let tip = context.read_info(tip)?;
-    let mut frontier = BTreeMap::from([((tip.generation, tip.id), tip.parents)]);
-    let mut merged_ids = Vec::new();
-    while let Some((key @ (_, id), parents)) = frontier.pop_last()
-        && remaining_heads.first().is_some_and(|&oldest| oldest <= key)
-    {
-        if remaining_heads.remove(&key) {
-            merged_ids.push(id);
-        }
-        for parent in parents {
-            let info = context.read_info(parent)?;
-            frontier.insert((info.generation, parent), info.parents);
-        }
-    }
-    Ok(merged_ids)
 }
 
 /// Returns the manifest that the name `branch` means: its newest open head, or the last commit of a landed branch.

@@ -9,7 +9,7 @@ use weir_history::{History, HistoryError};
 use weir_store::{ManifestInfo, Store, StoreError, UnverifiedRecords, VerifiedRecords};
 
 use crate::batch::Batch;
-use crate::closing::ClosingOutput;
+use crate::closing::{ClosingOutput, RecoveryOutput};
 use crate::landing::{Landing, SlowWork};
 use crate::ledger::PageOutput;
 use crate::sequencer::Sequencer;
@@ -93,6 +93,7 @@ pub(crate) enum Output {
     /// For the queue of this branch.
     Queue(String, QueueOutput),
     Closed(ClosingOutput),
+    Recovered(RecoveryOutput),
     Page(PageOutput),
 }
 

@@ -174,6 +174,7 @@ impl Leader {
             Output::Page(output) => {
                 self.ledger_queues[output.ledger as usize].finish_job(output, host)
             }
+            Output::Recovered(output) => self.closer.finish_recovery_job(output, host),
             Output::Closed(output) => {
                 for fork in self.closer.finish_job(output, host) {
                     self.activate_queue(&fork.branch).add_landing(

@@ -6,7 +6,7 @@ use weir_history::HistoryError;
 use super::search::Search;
 
 /// The search ends after this many consecutive landings without an open source. Sources are closed in order, so the open
-/// ones are the newest.
+/// ones are usually the newest.
 const CLOSED_RUN_LENGTH: usize = 1024;
 /// The most landings that one job inspects on a branch, and the most sources that it takes.
 const PAGE_SIZE: usize = 2 * CLOSED_RUN_LENGTH;
@@ -59,7 +59,11 @@ impl EarlierSources {
 }
 
 /// Whether an earlier leader, of any epoch, wrote `landing_id` as a landing, and not the manifest that closes `source_id`.
-fn is_left_open(search: &Search, source_id: Id, landing_id: Id) -> Result<bool, HistoryError> {
+pub(super) fn is_left_open(
+    search: &Search,
+    source_id: Id,
+    landing_id: Id,
+) -> Result<bool, HistoryError> {
     let context = search.context;
     let source = context.read_info(source_id)?;
     if search.branches.ever_protected.contains(&source.branch) || source.closed {

@@ -6,6 +6,7 @@
 mod earlier_sources;
 mod manifests;
 mod proposals;
+mod recovery;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,11 +16,11 @@ use weir_history::HistoryError;
 use weir_protocol::{ErrorCode, LandingOutcome, SyncError};
 use weir_store::{ManifestInfo, VerifiedRecords};
 
-use self::earlier_sources::EarlierSources;
 pub use self::manifests::build_closing_manifest;
 pub(crate) use self::manifests::{
     build_reopening_manifest, build_restoring_manifest, find_restored_parent,
 };
+use self::recovery::{OpenHeads, Recovery};
 use self::search::Search;
 use crate::error::make_storage_error;
 use crate::job::{JobContext, Output};
@@ -33,6 +34,7 @@ pub(crate) struct RecoveredFork {
 }
 
 /// The branches as one closing job sees them.
+#[derive(Clone)]
 pub(crate) struct BranchSnapshot {
     /// The protected branches. Their sources stay open, since one may be a tip.
     pub(crate) protected: BTreeSet<String>,
@@ -68,8 +70,8 @@ impl BranchSnapshot {
 struct Backlog {
     /// Each with its [`LandedSource::landing_id`] and [`LandedSource::stays_open`].
     landed_sources: Vec<(Id, Id, bool)>,
-    /// For each recovered branch, what is left of the sources that earlier leaders did not close.
-    earlier_sources: Vec<EarlierSources>,
+    /// The recovered branches whose open heads have not all been inspected, each with the last one that has.
+    head_cursors: BTreeMap<String, Option<Id>>,
     /// Proper ancestors of the committed tips of their own branches, which may still be heads.
     merged_ids: Vec<Id>,
     /// The [`LandedSource::included_ids`] of all sources, each with its landing.
@@ -104,6 +106,12 @@ pub(crate) struct ClosingOutput {
     result: Result<Closings, HistoryError>,
 }
 
+pub(crate) struct RecoveryOutput {
+    /// The state after the job, or before it if it failed.
+    recovery: Recovery,
+    result: Result<OpenHeads, HistoryError>,
+}
+
 struct Closings {
     records: Vec<VerifiedRecords>,
     /// The closing manifest of each landed source that has one.
@@ -121,6 +129,11 @@ pub(crate) struct Closer {
     /// `None` while a job has it.
     backlog: Option<Backlog>,
     has_failed: bool,
+    /// `None` while a job has it.
+    recovery: Option<Recovery>,
+    /// What the last job of the recovery has found. The next one waits until a closing job has taken it.
+    recovered_heads: OpenHeads,
+    has_recovery_failed: bool,
 }
 
 impl Closer {
@@ -131,7 +144,7 @@ impl Closer {
             recovered_forks: Vec::new(),
             backlog: Some(Backlog {
                 landed_sources: Vec::new(),
-                earlier_sources: Vec::new(),
+                head_cursors: BTreeMap::new(),
                 merged_ids: Vec::new(),
                 included_ids: Vec::new(),
                 recovered_forks: Vec::new(),
@@ -140,6 +153,9 @@ impl Closer {
                 ordinal: context.store.get_visible_count(),
             }),
             has_failed: false,
+            recovery: Some(Recovery::default()),
+            recovered_heads: OpenHeads::default(),
+            has_recovery_failed: false,
             context,
         }
     }
@@ -157,22 +173,53 @@ impl Closer {
         self.recovered_forks.extend(forks);
     }
 
-    /// Whether a job can start, and an answer waits for it.
+    /// Whether a job can start, and an answer or the recovery waits for it.
     pub(crate) fn is_urgent(&self) -> bool {
         self.backlog.is_some()
-            && self
-                .landed_sources
-                .iter()
-                .any(|source| source.answer.is_some())
+            && (!self.recovered_heads.is_empty()
+                || (self.landed_sources.iter()).any(|source| source.answer.is_some()))
     }
 
-    /// Starts a job, unless one is running or nothing has changed.
+    /// Starts a job of the recovery, unless one is running or it has ended.
+    fn start_recovery_job(&mut self, branches: &BranchSnapshot, host: &mut dyn Host) {
+        let Some(mut recovery) = self.recovery.take_if(|recovery| {
+            recovery.add_branches(&branches.tips);
+            !recovery.is_finished() && self.recovered_heads.is_empty()
+        }) else {
+            return;
+        };
+        let (context, branches) = (self.context.clone(), branches.clone());
+        host.run_job(Job::new(move || {
+            let mut next_recovery = recovery.clone();
+            let result = next_recovery.search_page(&Search::new(&context, &branches));
+            if result.is_ok() {
+                recovery = next_recovery;
+            }
+            Output::Recovered(RecoveryOutput { recovery, result })
+        }));
+    }
+
+    pub(crate) fn finish_recovery_job(&mut self, output: RecoveryOutput, host: &mut dyn Host) {
+        self.recovery = Some(output.recovery);
+        let had_failed = std::mem::replace(&mut self.has_recovery_failed, output.result.is_err());
+        match output.result {
+            Ok(heads) => self.recovered_heads = heads,
+            Err(_) if had_failed => {}
+            Err(error) => host.log_warning(format!(
+                "the search for heads that earlier leaders left open failed, and will be retried: {error}"
+            )),
+        }
+    }
+
+    /// Starts a closing job and a job of the recovery, each unless one is running or nothing has changed.
     pub(crate) fn start_job(&mut self, mut branches: BranchSnapshot, host: &mut dyn Host) {
+        self.start_recovery_job(&branches, host);
         let visible_count = self.context.store.get_visible_count();
         let Some(mut backlog) = self.backlog.take_if(|backlog| {
             !self.landed_sources.is_empty()
                 || !backlog.landed_sources.is_empty()
-                || !backlog.earlier_sources.is_empty()
+                || !backlog.head_cursors.is_empty()
+                || !self.recovered_heads.is_empty()
                 || !backlog.included_ids.is_empty()
                 || !self.recovered_forks.is_empty()
                 || !backlog.recovered_forks.is_empty()
@@ -183,6 +230,14 @@ impl Closer {
         }) else {
             return;
         };
+        let heads = std::mem::take(&mut self.recovered_heads);
+        let earlier_sources = heads.sources.into_iter();
+        (backlog.landed_sources).splice(
+            ..0,
+            earlier_sources.map(|(id, landing_id)| (id, landing_id, false)),
+        );
+        backlog.included_ids.extend(heads.included_ids);
+        backlog.merged_ids.extend(heads.merged_ids);
         let sources = std::mem::take(&mut self.landed_sources);
         backlog.landed_sources.extend(
             sources
@@ -208,14 +263,7 @@ impl Closer {
             branches
                 .former_tips
                 .retain(|_, tip| context.store.is_visible(*tip).unwrap_or(false));
-            let search = Search {
-                context: &context,
-                branches: &branches,
-                closing_ids: BTreeMap::new(),
-                records: Vec::new(),
-                retired_forks: Vec::new(),
-            };
-            let result = search.run(backlog.clone());
+            let result = Search::new(&context, &branches).run(backlog.clone());
             Output::Closed(ClosingOutput {
                 sources,
                 backlog,

@@ -1,21 +1,20 @@
 //! One closing job, and how it closes the heads that have landed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::{Artifact, Id, Manifest, Record};
 use weir_history::HistoryError;
 use weir_store::{HeadQuery, ManifestInfo};
 
-use super::earlier_sources::EarlierSources;
 use super::manifests::make_closing_header;
 use super::{Backlog, BranchSnapshot, Closings, build_closing_manifest};
 use crate::DEFAULT_BRANCH;
-use crate::heads::{find_merged_heads, list_open_heads};
 use crate::job::JobContext;
-use crate::mainline::{MainlineIndex, Relation};
 
 /// The most newly visible manifests that one job inspects.
 const TIMELINE_PAGE_SIZE: usize = 16_384;
+/// The most open heads of protected branches that one job inspects.
+const HEAD_PAGE_SIZE: usize = 256;
 
 /// The state of one closing job.
 pub(super) struct Search<'a> {
@@ -27,44 +26,26 @@ pub(super) struct Search<'a> {
     pub(super) retired_forks: Vec<(ManifestInfo, Option<String>)>,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    pub(super) fn new(context: &'a JobContext, branches: &'a BranchSnapshot) -> Self {
+        Self {
+            context,
+            branches,
+            closing_ids: BTreeMap::new(),
+            records: Vec::new(),
+            retired_forks: Vec::new(),
+        }
+    }
+
     pub(super) fn run(mut self, mut backlog: Backlog) -> Result<Closings, HistoryError> {
         let (context, tips) = (self.context, &self.branches.tips);
-        let protections = self.branches.iterate_protections().collect();
+        let protections: BTreeSet<_> = self.branches.iterate_protections().collect();
         backlog.recovered_branches = &backlog.recovered_branches & &protections;
-        for branch in self.branches.former_tips.keys() {
-            if backlog.recovered_branches.insert((branch.clone(), false)) {
-                for head in list_open_heads(context, branch)? {
-                    self.close_if_deposed(&context.read_info(head)?, &mut backlog)?;
-                }
-            }
+        for protection in &protections - &backlog.recovered_branches {
+            backlog.head_cursors.insert(protection.0.clone(), None);
+            backlog.recovered_branches.insert(protection);
         }
-        for (branch, &tip) in tips {
-            if backlog.recovered_branches.insert((branch.clone(), true)) {
-                if branch == DEFAULT_BRANCH {
-                    backlog.included_ids.extend(self.list_included_heads(tip)?);
-                }
-                backlog.earlier_sources.push(EarlierSources::new(tip));
-                let mut heads = Vec::new();
-                for head in list_open_heads(context, branch)? {
-                    let head = context.read_info(head)?;
-                    self.close_if_deposed(&head, &mut backlog)?;
-                    self.close_if_restored_fork_landed(&head)?;
-                    heads.push(head);
-                }
-                backlog
-                    .merged_ids
-                    .extend(find_merged_heads(context, tip, &heads)?);
-            }
-        }
-        for earlier_sources in &mut backlog.earlier_sources {
-            let landings = earlier_sources.take_page(&self)?.into_iter();
-            let sources = landings.map(|(source, landing_id)| (source, landing_id, false));
-            backlog.landed_sources.splice(..0, sources);
-        }
-        backlog
-            .earlier_sources
-            .retain(|sources| !sources.is_finished());
+        self.inspect_head_page(&mut backlog)?;
         self.finish_recoveries(&mut backlog)?;
         for id in backlog.merged_ids.drain(..) {
             let commit = context.read_info(id)?;
@@ -108,6 +89,33 @@ impl Search<'_> {
             retired_forks: self.retired_forks,
             backlog,
         })
+    }
+
+    /// Looks for deposed leaders' proposals and outdated restoring manifests among the next heads of the recovered branches.
+    fn inspect_head_page(&mut self, backlog: &mut Backlog) -> Result<(), HistoryError> {
+        let mut remaining_count = HEAD_PAGE_SIZE;
+        while remaining_count > 0
+            && let Some((branch, after)) = backlog.head_cursors.pop_first()
+        {
+            let query = HeadQuery {
+                branch: Some(&branch),
+                after,
+                open_only: true,
+            };
+            let heads = self.context.store.list_heads(query, remaining_count)?;
+            for head in &heads {
+                let head = self.context.read_info(head.id)?;
+                self.close_if_deposed(&head, backlog)?;
+                self.close_if_restored_fork_landed(&head)?;
+            }
+            remaining_count -= heads.len();
+            if remaining_count == 0 {
+                backlog
+                    .head_cursors
+                    .insert(branch, heads.last().map(|head| head.id));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn close_head(
@@ -190,27 +198,5 @@ impl Search<'_> {
                 .push(Record::from_artifact(&Artifact::Manifest(manifest)));
         }
         Ok(())
-    }
-
-    /// Returns the open heads of branches that were never protected which the landings up to `tip` of `main` included,
-    /// each with its landing.
-    fn list_included_heads(&self, tip: Id) -> Result<Vec<(Id, Id)>, HistoryError> {
-        let store = &self.context.store;
-        let query = HeadQuery {
-            open_only: true,
-            ..HeadQuery::default()
-        };
-        let mut heads = Vec::new();
-        for head in store.list_heads(query, usize::MAX)? {
-            if !self.branches.ever_protected.contains(&head.branch)
-                && let Some(inclusion) = self.branches.ledgers.find_inclusion(store, head.id)?
-                && store.is_visible(inclusion.landing_id)?
-                && let Relation::Landed(_) =
-                    MainlineIndex::search_exhaustively(self.context, tip, inclusion.landing_id)?
-            {
-                heads.push((head.id, inclusion.landing_id));
-            }
-        }
-        Ok(heads)
     }
 }

@@ -406,7 +406,41 @@ fn write_earlier_landings(fixture: &mut Fixture, root: Id, count: usize) -> Vec<
         source_ids.push(source_id);
     }
     fixture.records.get_mut("main").unwrap().state = weir_protocol::BranchState::Tip(tip);
+    fixture.host.writer.request_mainline_index("main", tip);
+    fixture.host.writer.run_jobs().unwrap();
     source_ids
+}
+
+#[test]
+fn open_source_is_closed_however_many_later_ones_are_closed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source_ids = write_earlier_landings(&mut fixture, root, 1100);
+    for &id in &source_ids[1..] {
+        let source = fixture.store.get_manifest_info(id).unwrap().unwrap();
+        fixture.write_manifest(Vec::new(), build_closing_manifest(&source, true).unwrap());
+    }
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main")]);
+}
+
+#[test]
+fn repeated_landing_is_answered_while_a_new_leader_searches_for_open_heads() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let [earlier, source] = ["a", "b"].map(|name| fixture.commit(name, &[root], &[(name, name)]));
+    fixture.submit(earlier, "main");
+    fixture.submit(source, "main");
+    fixture.drain();
+    fixture.elect_leader();
+    fixture.poll();
+    let search_job = fixture.host.jobs.pop_front().unwrap();
+    let ticket = fixture.submit(source, "main");
+    fixture.run_until_idle();
+    assert_eq!(fixture.get_landing(ticket), (fixture.get_tip("main"), true));
+    assert!(fixture.store.is_head(earlier).unwrap());
+    fixture.run_job(search_job);
+    fixture.drain();
+    assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main")]);
 }
 
 #[test]

@@ -1,0 +1,168 @@
+//! Finds the landed heads that earlier leaders left open. Its jobs only read, each a bounded amount, and no answer
+//! waits for one (journal/design/leader-recovery.md).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use weir_format::Id;
+use weir_history::HistoryError;
+use weir_store::{Head, HeadQuery, Mainline};
+
+use super::earlier_sources::{EarlierSources, is_left_open};
+use super::search::Search;
+use crate::DEFAULT_BRANCH;
+
+/// The most open heads that one job inspects.
+const HEAD_PAGE_SIZE: usize = 2048;
+
+/// What remains to be searched.
+#[derive(Clone, Default)]
+pub(super) struct Recovery {
+    /// The protected branches whose searches have begun.
+    branches: BTreeSet<String>,
+    /// These find most sources at once, also those that are no heads.
+    earlier_sources: Vec<EarlierSources>,
+    /// These find every head, whatever the order in which earlier leaders closed others.
+    head_scans: VecDeque<HeadScan>,
+}
+
+/// One pass over open heads, which looks each up in the store's mainline index.
+#[derive(Clone)]
+struct HeadScan {
+    /// The protected branch whose forks it inspects, or `None` for the heads of all other branches.
+    branch: Option<String>,
+    tips: BTreeMap<String, Id>,
+    last_head_id: Option<Id>,
+}
+
+/// The input that one job gives to the next closing job.
+#[derive(Default)]
+pub(super) struct OpenHeads {
+    /// Each with its landing, oldest first.
+    pub(super) sources: Vec<(Id, Id)>,
+    /// The heads of other branches that landed with a source, each with its landing.
+    pub(super) included_ids: Vec<(Id, Id)>,
+    /// Proper ancestors of the tips of their own branches.
+    pub(super) merged_ids: Vec<Id>,
+}
+
+impl OpenHeads {
+    pub(super) fn is_empty(&self) -> bool {
+        self.sources.is_empty() && self.included_ids.is_empty() && self.merged_ids.is_empty()
+    }
+}
+
+impl Recovery {
+    /// Begins the searches of those of `tips` whose branches are new.
+    pub(super) fn add_branches(&mut self, tips: &BTreeMap<String, Id>) {
+        self.branches.retain(|branch| tips.contains_key(branch));
+        for (branch, &tip) in tips {
+            if self.branches.contains(branch) {
+                continue;
+            }
+            self.branches.insert(branch.clone());
+            self.earlier_sources.push(EarlierSources::new(tip));
+            let create_scan = |own_branch| HeadScan {
+                branch: own_branch,
+                tips: BTreeMap::from([(branch.clone(), tip)]),
+                last_head_id: None,
+            };
+            self.head_scans
+                .push_front(create_scan(Some(branch.clone())));
+            match self.head_scans.back_mut() {
+                Some(scan) if scan.branch.is_none() && scan.last_head_id.is_none() => {
+                    scan.tips.insert(branch.clone(), tip);
+                }
+                _ => self.head_scans.push_back(create_scan(None)),
+            }
+        }
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        self.earlier_sources.is_empty() && self.head_scans.is_empty()
+    }
+
+    /// Does the work of one job.
+    pub(super) fn search_page(&mut self, search: &Search) -> Result<OpenHeads, HistoryError> {
+        let mut open_heads = OpenHeads::default();
+        for earlier_sources in &mut self.earlier_sources {
+            open_heads
+                .sources
+                .extend(earlier_sources.take_page(search)?);
+        }
+        self.earlier_sources
+            .retain(|sources| !sources.is_finished());
+        let mut remaining_count = HEAD_PAGE_SIZE;
+        while remaining_count > 0
+            && self.earlier_sources.is_empty()
+            && let Some(scan) = self.head_scans.front_mut()
+            && let Some(mainlines) = scan.find_mainlines(search)?
+        {
+            let query = HeadQuery {
+                branch: scan.branch.as_deref(),
+                after: scan.last_head_id,
+                open_only: true,
+            };
+            let heads = search.context.store.list_heads(query, remaining_count)?;
+            for head in &heads {
+                scan.inspect_head(search, head, &mainlines, &mut open_heads)?;
+            }
+            remaining_count -= heads.len();
+            scan.last_head_id = heads.last().map(|head| head.id);
+            if remaining_count > 0 {
+                self.head_scans.pop_front();
+            }
+        }
+        Ok(open_heads)
+    }
+}
+
+impl HeadScan {
+    /// Returns the mainline of each of its tips, or `None` until the store has indexed them all.
+    fn find_mainlines(&self, search: &Search) -> Result<Option<Vec<Mainline>>, HistoryError> {
+        let find_mainline = |&tip| search.context.store.find_mainline(tip);
+        Ok((self.tips.values().map(find_mainline)).collect::<Result<_, _>>()?)
+    }
+
+    fn inspect_head(
+        &self,
+        search: &Search,
+        head: &Head,
+        mainlines: &[Mainline],
+        open_heads: &mut OpenHeads,
+    ) -> Result<(), HistoryError> {
+        let (context, store) = (search.context, &search.context.store);
+        if self.branch.is_none() && search.branches.ever_protected.contains(&head.branch)
+            || mainlines.len() > 1 && !store.is_in_any_mainline(head.id)?
+        {
+            return Ok(());
+        }
+        for ((branch, &tip), mainline) in self.tips.iter().zip(mainlines) {
+            let Some(position) = store.find_mainline_position(mainline, head.id)? else {
+                continue;
+            };
+            if self.branch.is_some() {
+                open_heads
+                    .merged_ids
+                    .extend((head.id != tip).then_some(head.id));
+                continue;
+            }
+            if branch == DEFAULT_BRANCH
+                && let Some(inclusion) = search.branches.ledgers.find_inclusion(store, head.id)?
+                && (store.find_mainline_position(mainline, inclusion.landing_id)?).is_some()
+            {
+                open_heads
+                    .included_ids
+                    .push((head.id, inclusion.landing_id));
+                continue;
+            }
+            let landing_id = store.get_mainline_commit(position)?;
+            if context.read_info(landing_id)?.parents.last() == Some(&head.id)
+                && !open_heads.sources.contains(&(head.id, landing_id))
+                && is_left_open(search, head.id, landing_id)?
+            {
+                open_heads.sources.push((head.id, landing_id));
+            }
+        }
+        Ok(())
+    }
+}
