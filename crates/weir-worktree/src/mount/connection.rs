@@ -13,7 +13,7 @@ use weir_format::FileState;
 use weir_format::path::{is_reserved, to_prefix};
 use weir_os::unix_socket::connect_unix_socket;
 
-use super::protocol::{Channel, ControlReply, ControlRequest, Listing};
+use super::protocol::{Channel, ControlReply, ControlRequest, Listing, STORES_LOST};
 use super::stats::read_stats;
 use super::{CONTROL_SOCKET, MOUNT_DIRECTORY};
 use crate::Result;
@@ -63,6 +63,12 @@ impl ServerConnection {
         let reply: ControlReply<T> = channel
             .send_message(request)
             .and_then(|()| channel.receive_message())
+            .and_then(|reply: ControlReply<T>| match reply {
+                Err(code) if code == STORES_LOST.raw_os_error() => Err(io::Error::other(
+                    "it could not write a mapped file to the disk; `weir status` names the file",
+                )),
+                reply => Ok(reply),
+            })
             .inspect_err(|_| drop(channel.stream().shutdown(std::net::Shutdown::Both)))
             .map_err(crate::Error::MountDisconnected)?;
         reply

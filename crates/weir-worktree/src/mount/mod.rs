@@ -36,7 +36,7 @@ pub(crate) use self::files::MountedFiles;
 use self::protocol::ControlRequest;
 pub(crate) use self::protocol::read_monotonic_time;
 #[cfg(test)]
-pub(crate) use self::server::{MAX_SEARCH_READ_DURATION, MIN_SEARCH_OPEN_COUNT};
+pub(crate) use self::server::MIN_SEARCH_OPEN_COUNT;
 pub use self::server::{MountServer, check_mounting_is_permitted, find_dead_mount};
 pub use self::stats::MountedStat;
 use crate::Result;

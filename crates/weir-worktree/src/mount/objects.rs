@@ -18,18 +18,15 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags};
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, OpenTreeFlags, fsconfig_create, fsconfig_set_string,
-    fsmount, fsopen, open_tree,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
+    fsopen,
 };
-use rustix::time::{ClockId, clock_gettime};
 use weir_format::Id;
 
-use super::export::set_attributes;
 use super::server::get_descriptor_path;
 
 /// An estimate of the kernel's inode and directory entry for one object.
 const OBJECT_OVERHEAD_BYTES: u64 = 1024;
-const ACCESS_TIME_RESOLUTION_SECONDS: i64 = 30;
 const PAGE_BYTES: u64 = 4096;
 /// The one file that is no object. Only servers use it.
 const TIMES_NAME: &str = "times";
@@ -155,8 +152,6 @@ pub(super) struct SharedTimes {
 /// A server's view of an [`ObjectDirectory`].
 pub(super) struct SharedObjects {
     directory: OwnedFd,
-    /// The same on a read-only mount. Linux can make that since 6.15.
-    read_only_directory: Option<OwnedFd>,
     pipe: OwnedFd,
     times: Option<MmapRaw>,
 }
@@ -164,7 +159,6 @@ pub(super) struct SharedObjects {
 impl SharedObjects {
     pub(super) fn new([directory, pipe]: [OwnedFd; 2]) -> Self {
         Self {
-            read_only_directory: clone_read_only(directory.as_fd()).ok(),
             times: map_times(&directory).ok(),
             directory,
             pipe,
@@ -181,19 +175,6 @@ impl SharedObjects {
     pub(super) fn is_abandoned(&self) -> bool {
         let mut descriptors = [PollFd::new(&self.pipe, PollFlags::IN)];
         poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
-    }
-
-    /// Opens the blob `id`, if it is here and has `length` bytes. The kernel opens a backing file again with the flags
-    /// of each process, so this one is on a mount on which that fails for writing, also for root.
-    pub(super) fn open_for_passthrough(&self, id: Id, length: u64) -> Option<File> {
-        let file = open_object(self.read_only_directory.as_ref()?, id)?;
-        let stat = rustix::fs::fstat(&file).ok()?;
-        // Reads on that mount leave the access time.
-        if clock_gettime(ClockId::Realtime).tv_sec - stat.st_atime > ACCESS_TIME_RESOLUTION_SECONDS
-        {
-            let _ = self.read_object(id, length, 0, 1);
-        }
-        (stat.st_size as u64 == length).then_some(file)
     }
 
     pub(super) fn find_length(&self, id: Id) -> Option<u64> {
@@ -236,16 +217,6 @@ fn map_times(directory: &OwnedFd) -> io::Result<MmapRaw> {
     MmapRaw::map_raw(&file)
 }
 
-/// Returns a read-only mount of `directory` that has no mount point.
-fn clone_read_only(directory: BorrowedFd<'_>) -> io::Result<OwnedFd> {
-    let flags = OpenTreeFlags::OPEN_TREE_CLONE
-        | OpenTreeFlags::OPEN_TREE_CLOEXEC
-        | OpenTreeFlags::AT_EMPTY_PATH;
-    let mount = open_tree(directory, "", flags)?;
-    set_attributes(&mount, libc::MOUNT_ATTR_RDONLY, 0, 0)?;
-    Ok(mount)
-}
-
 fn open_object(directory: &OwnedFd, id: Id) -> Option<File> {
     let flags = OFlags::RDONLY | OFlags::CLOEXEC;
     let file = rustix::fs::openat(directory, id.to_string(), flags, Mode::empty());
@@ -254,8 +225,6 @@ fn open_object(directory: &OwnedFd, id: Id) -> Option<File> {
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::AsRawFd;
-
     use weir_format::Kind;
 
     use super::*;
@@ -279,15 +248,7 @@ mod tests {
             assert_eq!(objects.read_object(ids[0], 1, 0, 9).unwrap(), [0][..]);
             assert!(list_present().len() <= 8 && directory.contains(id));
         }
-        let object = objects.open_for_passthrough(ids[0], 1).unwrap();
-        let descriptor = object.as_raw_fd();
-        let result = std::fs::write(format!("/proc/thread-self/fd/{descriptor}"), "edit");
-        assert_eq!(
-            result.unwrap_err().kind(),
-            io::ErrorKind::ReadOnlyFilesystem
-        );
         for wrong_length in [0, 2] {
-            assert!(objects.open_for_passthrough(ids[0], wrong_length).is_none());
             assert_eq!(objects.read_object(ids[0], wrong_length, 0, 9), None);
         }
         directory.evict_unread(Duration::from_secs(3600));

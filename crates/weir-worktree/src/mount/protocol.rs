@@ -22,6 +22,9 @@ use weir_format::{FileState, Id, Mode, Reference};
 
 /// A server of 0.5.0 has version 0, and closes the connection at a request of a later one.
 pub(super) const PROTOCOL_VERSION: u32 = 1;
+/// The answer to [`ControlRequest::ListFiles`] after a failed writeback. The server has written a report, which a tree
+/// reads when it connects again.
+pub(super) const STORES_LOST: rustix::io::Errno = rustix::io::Errno::REMOTEIO;
 pub(super) const MAX_SMALL_BLOB_BYTES: u64 = 128 << 10;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 

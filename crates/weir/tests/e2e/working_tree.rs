@@ -2,6 +2,7 @@
 
 pub mod environments;
 mod mounted_searches;
+mod mounted_writebacks;
 mod mounts;
 
 use std::fs;

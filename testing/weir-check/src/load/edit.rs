@@ -86,7 +86,7 @@ pub(super) fn overwrite_byte(
     directory: &Path,
     methods: &[WriteMethod],
     random: &mut ChaCha8Rng,
-) -> Result<Option<(WriteMethod, Option<FileMapping>)>> {
+) -> Result<Option<(WriteMethod, Option<MmapMut>)>> {
     use WriteMethod::*;
     let path = get_source_path(random.random_range(0..SOURCE_FILE_COUNT));
     let Some((_, content)) = tree.0.get_mut(&path) else {
@@ -134,20 +134,9 @@ pub(super) fn overwrite_byte(
     Ok(Some((method, mapping)))
 }
 
-/// A mapping that is written back before it is unmapped. In a mounted tree `munmap` waits for that writeback with the
-/// process's address space locked, which would also stop the thread that resumes a paused daemon.
-pub(super) struct FileMapping(MmapMut);
-
-impl Drop for FileMapping {
-    fn drop(&mut self) {
-        // A lost store shows in the next comparison of the tree.
-        let _ = self.0.flush();
-    }
-}
-
 /// Stores `byte` at `offset` of `file` through a new mapping. The kernel makes the store, from a pipe, so that a dead
 /// mount causes an error and no SIGBUS.
-pub(super) fn store_through_mapping(file: &File, offset: usize, byte: u8) -> Result<FileMapping> {
+pub(super) fn store_through_mapping(file: &File, offset: usize, byte: u8) -> Result<MmapMut> {
     // SAFETY: only this agent's commands change the file, and none runs during the store.
     let mut mapping = unsafe { MmapMut::map_mut(file)? };
     let (mut reader, mut writer) = io::pipe()?;
@@ -157,5 +146,5 @@ pub(super) fn store_through_mapping(file: &File, offset: usize, byte: u8) -> Res
             .get_mut(offset..=offset)
             .context("the file has been truncated")?,
     )?;
-    Ok(FileMapping(mapping))
+    Ok(mapping)
 }

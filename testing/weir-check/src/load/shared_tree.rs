@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -24,7 +24,7 @@ use crate::landing_files::{LandingFiles, MAIN_BRANCH};
 use crate::record::{Event, Expectation, Id, Time};
 use crate::tree::{Mode, Tree};
 
-/// The directory of the files that a search reads. There are enough of them to start passthrough.
+/// The directory of the files that a search reads. There are enough of them for the server to recognize a search.
 pub(crate) const SEARCHED_DIRECTORY: &str = "searched/";
 const MAX_PAUSE_MILLISECONDS: Time = 120;
 const MAX_EDIT_COUNT: usize = 5;
@@ -126,18 +126,15 @@ fn edit_after_search(tree: &mut Tree, directory: &Path, random: &mut ChaCha8Rng)
         }
         Ok(File::open(directory.join(path))?)
     };
-    // Only a thread that has edited nothing gets passthrough.
+    // Only a thread that has edited nothing counts as a search.
     let reader = thread::scope(|scope| scope.spawn(search).join())
         .map_err(|_| anyhow!("a search panicked"))??;
     let open_file = |path: &Path| File::options().read(true).write(true).open(path);
     let descriptor_path = format!("/proc/self/fd/{}", reader.as_raw_fd());
-    let mut file = match random
-        .random::<bool>()
-        .then(|| open_file(descriptor_path.as_ref()))
-    {
-        Some(Err(error)) if error.kind() != ErrorKind::StaleNetworkFileHandle => Err(error),
-        Some(Ok(file)) => Ok(file),
-        _ => open_file(&directory.join(path)),
+    let mut file = if random.random() {
+        open_file(descriptor_path.as_ref())
+    } else {
+        open_file(&directory.join(path))
     }?;
     let content = &mut tree.0.get_mut(path).expect("path is of the tree").1;
     let offset = random.random_range(1..content.len());
@@ -237,7 +234,7 @@ impl SharedAgent<'_> {
         let generation = self.tree.mount_generation.load(Ordering::SeqCst);
         let mut tree = base.clone();
         if self.random.random_ratio(1, 3) {
-            // Only files that the kernel has not cached get passthrough, and `main` lacks the searched ones.
+            // `main` lacks the searched files, so the kernel has not cached them afterwards.
             self.run_command(&["checkout", MAIN_BRANCH, "--force"])?;
             self.run_command(&["checkout", &revision, "--force", "--new-branch", branch])?;
             self.edit_files(&mut tree, edit_after_search)?;

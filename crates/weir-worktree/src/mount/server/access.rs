@@ -21,7 +21,9 @@ pub(super) struct Users {
     pub count: u32,
     /// Those of them that may edit it.
     pub writer_count: u32,
-    /// When the last of those began, by [`read_monotonic_time`].
+    /// The descriptions that are open for reading and writing, which a writable mapping needs.
+    pub mappable_count: u32,
+    /// When the last edit began, by [`read_monotonic_time`].
     last_write_start_time: u64,
 }
 
@@ -60,7 +62,7 @@ pub(super) fn begin_access(
 ) -> io::Result<()> {
     let node = state.table.get(id)?;
     // An unedited file was at the path when the reader resolved it.
-    let is_edited = node.content.get_backing_id().is_some() || node.io_mode.was_split;
+    let is_edited = node.content.get_backing_id().is_some();
     if node.was_replaced && (access != Access::Read || is_edited) {
         check_is_by_descriptor(state, requester, id, access)?;
     }
@@ -69,6 +71,9 @@ pub(super) fn begin_access(
     if access != Access::Read {
         users.writer_count += 1;
         users.last_write_start_time = read_monotonic_time();
+    }
+    if access == Access::Write {
+        state.searches.record_edit(requester);
     }
     Ok(())
 }

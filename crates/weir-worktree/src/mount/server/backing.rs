@@ -10,12 +10,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rustix::fs::{AtFlags, Gid, OFlags, Stat, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, Uid};
 use weir_format::{FileState, Mode};
 use weir_history::hash_file;
-use weir_os::lease::{has_writer, try_take_write_lease};
+use weir_os::lease::has_writer;
 
 use super::nodes::{Attributes, BackingId};
 use crate::disk::FileStat;
 
 pub(super) const BACKING_DIRECTORY: &str = "files";
+/// The unit of `st_blocks`.
+pub(super) const STAT_BLOCK_BYTES: u64 = 512;
 pub(super) const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 pub(super) struct BackingFiles {
@@ -71,23 +73,19 @@ impl BackingFiles {
         )?)
     }
 
-    /// Whether any process is known to have the file open or mapped for writing.
+    pub(super) fn has_holes(&self, id: BackingId) -> bool {
+        self.stat_file(id)
+            .is_ok_and(|stat| stat.st_blocks as u64 * STAT_BLOCK_BYTES < stat.st_size as u64)
+    }
+
+    /// Whether any process is known to have the file open or mapped for writing. The state must be locked, since
+    /// [`Self::open_file`] fails for writing meanwhile.
     pub(super) fn has_writer(&self, id: BackingId) -> bool {
-        self.probe_lease(id, has_writer)
-    }
-
-    /// Whether any process is known to have the file open or mapped.
-    pub(super) fn has_user(&self, id: BackingId) -> bool {
-        self.probe_lease(id, |file| Ok(!try_take_write_lease(file)?))
-    }
-
-    /// The state must be locked, since [`Self::open_file`] fails meanwhile.
-    fn probe_lease(&self, id: BackingId, probe: fn(BorrowedFd<'_>) -> io::Result<bool>) -> bool {
         let is_regular = |stat: Stat| stat.st_mode & libc::S_IFMT == libc::S_IFREG;
         self.stat_file(id).is_ok_and(is_regular)
             && self
                 .open_file(id, OFlags::RDONLY)
-                .is_ok_and(|file| probe(file.as_fd()).unwrap_or(false))
+                .is_ok_and(|file| has_writer(file.as_fd()).unwrap_or(false))
     }
 
     /// Sets the ctime to the present.

@@ -28,7 +28,7 @@ use super::{METADATA_DIRECTORY, Shared};
 use crate::mount::base_file::BaseFile;
 use crate::mount::protocol::{
     BaseOffer, Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION,
-    StoredStat, UpdateRequest,
+    STORES_LOST, StoredStat, UpdateRequest,
 };
 use crate::scan::Scope;
 
@@ -127,6 +127,9 @@ fn list_files(
     opaque_paths: &BTreeSet<Bytes>,
 ) -> io::Result<Listing> {
     collect_dirty_pages(shared)?;
+    if (shared.mappable_files).report_failed_writebacks(&shared.volume.state)? {
+        return Err(STORES_LOST.into());
+    }
     expose_unobserved_writes(shared)?;
     let mut state = shared.volume.state.lock();
     let changed_paths = state.take_changed_paths();
@@ -308,25 +311,16 @@ fn release_edits(
     for (path, file) in files {
         let mut state = volume.state.lock();
         let (id, is_found) = state.table.resolve_path(&path);
-        // Its descriptions would go on using the backing file. So would a mapping, or a process of an earlier mount.
-        let is_passthrough = |state: &mut State| {
-            state
-                .table
-                .get(id)
-                .is_ok_and(|node| node.io_mode.is_passthrough())
-        };
-        volume
-            .passthrough_ended
-            .wait_while_until(&mut state, is_passthrough, deadline);
+        // The writeback of its mapping must not need the daemon.
+        let has_writer =
+            |state: &mut State| (state.table.get(id)).is_ok_and(|node| node.users.writer_count > 0);
+        (volume.writer_released).wait_while_until(&mut state, has_writer, deadline);
         let Ok(node) = state.table.get(id) else {
             kept_paths.insert(path);
             continue;
         };
         let (content, version) = (node.content, node.version);
-        let is_in_use = node.io_mode.is_passthrough()
-            || content
-                .get_backing_id()
-                .is_some_and(|id| volume.files.has_user(id));
+        let is_in_use = node.users.writer_count > 0 || state.unobserved_ids.contains(&id);
         drop(state);
         if is_found && matches!(content, Content::Stored(..)) {
             continue;
@@ -349,7 +343,7 @@ fn release_edits(
             let node = transaction.table.get_mut(id)?;
             let has_mode = file.mode == Mode::Symlink
                 || file.mode == to_file_mode(stat.attributes.permissions);
-            let is_unchanged = node.version == version && !node.io_mode.is_passthrough();
+            let is_unchanged = node.version == version && node.users.writer_count == 0;
             if is_unchanged && node.link_count == 1 && has_mode {
                 // The node may have had a later name in another directory.
                 (node.parent, node.offset) = (parent, compute_offset(name));

@@ -6,12 +6,14 @@ use std::io;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
-use rustix::fs::{Advice, FileType, OFlags, RenameFlags};
+use rustix::fs::{FileType, OFlags, RenameFlags};
 use rustix::io::Errno;
 use weir_format::limits::MAX_PATH_COMPONENT_BYTES;
+use weir_os::files::start_writeback;
 
 use super::nodes::{Attributes, Content, METADATA_NODE, NodeId, NodeTable};
 use super::requester::Requester;
+use super::state::Transaction;
 use super::volume::{NodeStat, Volume};
 
 const SET_GROUP_ID: u16 = 0o2000;
@@ -109,7 +111,10 @@ pub(super) fn link_node(
         return Err(Errno::NOENT.into());
     }
     state.record_change(parent, Some(name));
-    state.run_transaction(|transaction| transaction.set_entry(parent, name, Some(id)))?;
+    state.run_transaction(|transaction| {
+        transaction.set_entry(parent, name, Some(id))?;
+        update_change_time(volume, transaction, id)
+    })?;
     volume.reference_node(&mut state.table, id)
 }
 
@@ -124,7 +129,32 @@ pub(super) fn remove_entry(
     check_is_movable(id)?;
     check_is_removable(&state.table, id, is_directory)?;
     state.record_change(parent, Some(name));
-    state.run_transaction(|transaction| transaction.set_entry(parent, name, None))
+    state.run_transaction(|transaction| {
+        transaction.set_entry(parent, name, None)?;
+        update_change_time(volume, transaction, id)
+    })
+}
+
+/// Gives the node `id`, whose entries have changed, a new ctime, unless no process can see that.
+fn update_change_time(
+    volume: &Volume,
+    transaction: &mut Transaction<'_>,
+    id: NodeId,
+) -> io::Result<()> {
+    let node = transaction.table.get(id)?;
+    if node.link_count == 0 && node.users.count == 0 {
+        return Ok(());
+    }
+    let mut content = node.content;
+    match &mut content {
+        Content::Directory(attributes) | Content::Stored(_, attributes) => {
+            attributes.changed = transaction.time;
+            transaction.set_content(id, content)
+        }
+        &mut (Content::Edited(backing_id) | Content::Native(backing_id)) => {
+            volume.files.update_change_time(backing_id)
+        }
+    }
 }
 
 /// The kernel protects `.weir` only in the namespaces where it is a mount point, and would detach the others' mounts.
@@ -159,7 +189,7 @@ pub(super) fn rename_entry(
     let content = state.table.get(id)?.content;
     let replaced_id = state.table.find_child(new_parent, new_name);
     ([id].into_iter().chain(replaced_id)).try_for_each(check_is_movable)?;
-    let mut exchanged_id = None;
+    let (mut exchanged_id, mut replacing_file) = (None, None);
     if flags == RenameFlags::EXCHANGE {
         exchanged_id = Some(replaced_id.ok_or(Errno::NOENT)?);
     } else if flags == RenameFlags::NOREPLACE {
@@ -168,17 +198,22 @@ pub(super) fn rename_entry(
         return Err(Errno::INVAL.into());
     } else if let Some(replaced_id) = replaced_id {
         check_is_removable(&state.table, replaced_id, content.is_directory())?;
-        // As on ext4, a file that replaces another starts its writeback, so that a power loss rarely leaves it empty.
         if let Content::Edited(backing_id) = content
-            && let Ok(file) = volume.files.open_file(backing_id, OFlags::RDONLY)
+            && volume.stat_node(&state.table, id)?.file_type == FileType::RegularFile
         {
-            let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
+            replacing_file = volume.files.open_file(backing_id, OFlags::RDONLY).ok();
         }
     }
     state.record_change(old_parent, Some(old_name));
     state.record_change(new_parent, Some(new_name));
     state.run_transaction(|transaction| {
         transaction.set_entry(new_parent, new_name, Some(id))?;
-        transaction.set_entry(old_parent, old_name, exchanged_id)
-    })
+        transaction.set_entry(old_parent, old_name, exchanged_id)?;
+        let mut ids = [id].into_iter().chain(replaced_id);
+        ids.try_for_each(|id| update_change_time(volume, transaction, id))
+    })?;
+    drop(state);
+    // As on ext4, a file that replaces another starts its writeback, so that a power loss rarely leaves it empty.
+    replacing_file.inspect(start_writeback);
+    Ok(())
 }

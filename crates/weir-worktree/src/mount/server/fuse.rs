@@ -4,41 +4,40 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
 
 use fuser::{
     Errno, FallocateFlags, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
-    ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
+    KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, Whence, WriteFlags,
 };
-use rustix::fs::FileType;
+use rustix::fs::{FileType, SeekFrom};
 
 use super::Shared;
 use super::access::{Access, begin_access, end_access};
 use super::entries::{self, NewNode, NewNodeKind};
 use super::git_settings::{FILE_NODE, open_served_file, read_served_file, stat_served_node};
-use super::handles::{OpenedFile, begin_write, get_lock_id, open_node, release_node};
-use super::locks::LockRequest;
+use super::handles::{open_node, release_node};
 use super::lookup::{list_directory, look_up_entry};
 use super::mounting::is_isolated_thread;
 use super::replies::{
     TIME_TO_LIVE, reply_with_attributes, reply_with_data, reply_with_entry, reply_with_status,
-    to_errno, to_file_attributes, to_nanoseconds,
+    to_errno, to_file_attributes,
 };
 use super::requester::Requester;
 use super::scheduling::SearchScheduler;
 use super::volume::AttributeChange;
 
 pub(super) const THREAD_COUNT: usize = 4;
-/// How long the writeback of a mapping waits for the daemon to supply the stored file. Only `msync` reports its failure.
-const WRITEBACK_TIMEOUT: Duration = Duration::from_secs(600);
+/// The handle of a file that a search has opened. Every other is 0.
+const SEARCH_HANDLE: FileHandle = FileHandle(1);
+const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_NOFLUSH.union(FopenFlags::FOPEN_KEEP_CACHE);
 
 pub(super) struct RequestHandler {
     shared: Arc<Shared>,
@@ -89,15 +88,8 @@ impl RequestHandler {
 
 impl Filesystem for RequestHandler {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let has_passthrough = config
-            .add_capabilities(InitFlags::FUSE_PASSTHROUGH | InitFlags::FUSE_FLOCK_LOCKS)
-            .is_ok()
-            && config.set_max_stack_depth(1).is_ok();
-        #[cfg(test)]
-        let has_passthrough = has_passthrough && crate::tests::mounted::USES_PASSTHROUGH.get();
-        self.shared
-            .has_passthrough
-            .store(has_passthrough, Ordering::Relaxed);
+        // A kernel without this sends no request for `syncfs`, and `Volume::write_back_edits` bounds the loss.
+        let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         let required = InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_CACHE_SYMLINKS
@@ -163,14 +155,11 @@ impl Filesystem for RequestHandler {
             user_id: changes.uid,
             group_id: changes.gid,
             size: changes.size,
-            modified: changes.mtime.map(to_nanoseconds),
+            modified: changes.mtime,
         };
         self.run_job(request, move |shared, requester| {
             let volume = &shared.volume;
             let begun = match access {
-                Some(Access::Write) => {
-                    begin_write(shared, &mut volume.state.lock(), requester, id.0)
-                }
                 Some(access) => begin_access(&mut volume.state.lock(), requester, id.0, access),
                 None => Ok(()),
             };
@@ -311,7 +300,9 @@ impl Filesystem for RequestHandler {
         self.run_job(request, move |shared, requester| {
             // A stored file becomes an edit.
             let volume = &shared.volume;
-            if let Err(error) = begin_write(shared, &mut volume.state.lock(), requester, id.0) {
+            if let Err(error) =
+                begin_access(&mut volume.state.lock(), requester, id.0, Access::Write)
+            {
                 return reply.error(to_errno(error));
             }
             let result = entries::link_node(volume, requester, id.0, parent.0, &name);
@@ -327,17 +318,15 @@ impl Filesystem for RequestHandler {
         }
         #[cfg(test)]
         crate::tests::mounted::delayed_replies::delay_edit(request.pid());
-        let open = move |shared: &Shared, requester| {
-            let register = |file: &File| reply.open_backing(file);
-            match open_node(shared, requester, id.0, flags.acc_mode(), register) {
-                Ok(OpenedFile::Cached(flags)) => reply.opened(FileHandle(0), flags),
-                Ok(OpenedFile::Passthrough(registration)) => reply.opened_passthrough(
-                    FileHandle(0),
-                    FopenFlags::FOPEN_NOFLUSH,
-                    &registration,
-                ),
-                Err(error) => reply.error(to_errno(error)),
-            }
+        let open = move |shared: &Shared, requester| match open_node(
+            shared,
+            requester,
+            id.0,
+            flags.acc_mode(),
+        ) {
+            Ok(true) => reply.opened(SEARCH_HANDLE, OPEN_FLAGS),
+            Ok(false) => reply.opened(FileHandle(0), OPEN_FLAGS),
+            Err(error) => reply.error(to_errno(error)),
         };
         if flags.acc_mode() != OpenAccMode::O_RDONLY {
             return self.run_job(request, open);
@@ -382,18 +371,13 @@ impl Filesystem for RequestHandler {
                 Err(error) => return reply.error(to_errno(error)),
             };
             let (attributes, generation) = (to_file_attributes(stat), Generation(0));
-            let register = |file: &File| reply.open_backing(file);
-            match open_node(shared, requester, stat.id, flags.acc_mode(), register) {
-                Ok(OpenedFile::Cached(flags)) => {
-                    reply.created(&TIME_TO_LIVE, &attributes, generation, FileHandle(0), flags)
-                }
-                Ok(OpenedFile::Passthrough(registration)) => reply.created_passthrough(
+            match open_node(shared, requester, stat.id, flags.acc_mode()) {
+                Ok(_) => reply.created(
                     &TIME_TO_LIVE,
                     &attributes,
                     generation,
                     FileHandle(0),
-                    FopenFlags::FOPEN_NOFLUSH,
-                    &registration,
+                    OPEN_FLAGS,
                 ),
                 Err(error) => {
                     shared.volume.state.lock().forget_node(stat.id, 1);
@@ -407,57 +391,20 @@ impl Filesystem for RequestHandler {
         &self,
         _: &Request,
         id: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         flags: OpenFlags,
-        lock_owner: Option<LockOwner>,
+        _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
         if id.0 == FILE_NODE {
             return reply.ok();
         }
-        let result = release_node(&self.shared, id.0, flags.acc_mode(), lock_owner);
-        let is_of_search = matches!(result, Ok(true));
-        reply_with_status(reply, result.map(drop));
-        if is_of_search {
+        release_node(&self.shared, id.0, flags.acc_mode());
+        reply.ok();
+        if handle == SEARCH_HANDLE {
             self.scheduler.schedule_current_thread();
         }
-    }
-
-    fn flock(
-        &self,
-        request: &Request,
-        id: INodeNo,
-        _: FileHandle,
-        owner: LockOwner,
-        lock_type: LockType,
-        _: u32,
-        is_blocking: bool,
-        reply: ReplyEmpty,
-    ) {
-        let lock = LockRequest {
-            file_id: get_lock_id(&self.shared.volume.state.lock(), id.0),
-            owner,
-            lock_type,
-        };
-        if self.shared.locks.try_lock(lock) {
-            return reply.ok();
-        }
-        let (shared, request_id) = (Arc::clone(&self.shared), request.request_id());
-        shared.locks.begin_wait(request_id);
-        let wait = move || {
-            let result = shared.locks.wait_for_lock(request_id, lock, is_blocking);
-            reply_with_status(reply, result.map_err(Into::into));
-        };
-        if std::thread::Builder::new().spawn(wait).is_err() {
-            self.shared.locks.end_wait(request_id);
-        }
-    }
-
-    /// Only the wait for a lock ends early.
-    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
-        self.shared.locks.end_wait(request_id);
-        Ok(())
     }
 
     /// After this error, the kernel opens directories without asking.
@@ -497,29 +444,59 @@ impl Filesystem for RequestHandler {
         offset: u64,
         bytes: &[u8],
         flags: WriteFlags,
-        _: OpenFlags,
+        open_flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let bytes = bytes.to_vec();
         self.run_job(request, move |shared, requester| {
-            let is_writeback = flags.contains(WriteFlags::FUSE_WRITE_CACHE);
-            let deadline = Instant::now() + WRITEBACK_TIMEOUT;
-            loop {
+            let volume = &shared.volume;
+            if !flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+                // The kernel sends no fsync after an asynchronous direct write.
+                const DIRECT_SYNC: i32 = libc::O_DIRECT | libc::O_DSYNC;
                 let write = |file: &File| file.write_at(&bytes, offset);
-                match shared.volume.edit_file(requester, id.0, write) {
-                    Ok(length) => return reply.written(length as u32),
-                    Err(error)
-                        if is_writeback
-                            && error.kind() == ErrorKind::TimedOut
-                            && Instant::now() < deadline
-                            && !requester.is_being_killed() => {}
-                    Err(error) => break reply.error(to_errno(error)),
-                }
+                let result = volume.edit_file(requester, id.0, write).and_then(|length| {
+                    if open_flags.0 & DIRECT_SYNC == DIRECT_SYNC {
+                        volume.sync_node(id.0)?;
+                    }
+                    Ok(length)
+                });
+                return match result {
+                    Ok(length) => reply.written(length as u32),
+                    Err(error) => reply.error(to_errno(error)),
+                };
             }
+            // The kernel would take a short write for a complete one.
+            let write = |file: &File| file.write_all_at(&bytes, offset);
+            let Err(error) = volume.edit_file(requester, id.0, write) else {
+                return reply.written(bytes.len() as u32);
+            };
+            shared.mappable_files.record_failed_writeback(id.0);
+            reply.error(to_errno(error));
             // The kernel keeps the page as clean, so reads would show bytes that no status or commit has.
-            if is_writeback && let Err(error) = shared.notifier.wait().inval_inode(id, 0, 0) {
+            if let Err(error) = shared.notifier.wait().inval_inode(id, 0, 0) {
                 tracing::warn!(%error, "cannot drop the pages of a failed writeback");
+            }
+        });
+    }
+
+    fn lseek(
+        &self,
+        request: &Request,
+        id: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let position = match whence {
+            Whence::Data => SeekFrom::Data(offset),
+            Whence::Hole => SeekFrom::Hole(offset),
+        };
+        self.run_job(request, move |shared, requester| {
+            match shared.volume.seek_file(requester, id.0, position) {
+                Ok(offset) => reply.offset(offset as _),
+                Err(error) => reply.error(to_errno(error)),
             }
         });
     }
@@ -562,6 +539,14 @@ impl Filesystem for RequestHandler {
         reply: ReplyEmpty,
     ) {
         self.fsync(request, id, handle, false, reply);
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.run_job(request, move |shared, _| {
+            let volume = &shared.volume;
+            let result = rustix::fs::syncfs(volume.files.directory()).map_err(io::Error::from);
+            reply_with_status(reply, result.and_then(|()| volume.sync_log()))
+        });
     }
 
     fn readdirplus(

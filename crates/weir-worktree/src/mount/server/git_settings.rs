@@ -67,6 +67,7 @@ pub(super) fn stat_served_node(id: NodeId) -> Option<NodeStat> {
         id,
         file_type,
         size: CONTENTS[0].len() as u64,
+        block_count: 1,
         link_count: 1,
         attributes: Attributes {
             permissions,

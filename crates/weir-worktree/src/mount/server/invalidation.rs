@@ -161,9 +161,9 @@ impl StaleCaches {
                 if node.map_or(directory.has_cached_absence, |id| {
                     find_cached_node(id).is_some()
                 }) {
-                    let may_be_revalidated = node.and_then(find_cached_node).is_some_and(|node| {
-                        node.was_revalidated || node.io_mode.first_id.is_some()
-                    });
+                    let may_be_revalidated = node
+                        .and_then(find_cached_node)
+                        .is_some_and(|node| node.was_revalidated);
                     self.entries
                         .push((*parent, name.clone(), may_be_revalidated));
                 }

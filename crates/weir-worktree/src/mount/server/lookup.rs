@@ -23,6 +23,7 @@ const ABSENT_NODE: NodeStat = NodeStat {
     id: 0,
     file_type: FileType::RegularFile,
     size: 0,
+    block_count: 0,
     link_count: 0,
     attributes: Attributes {
         permissions: 0,

@@ -16,14 +16,15 @@ mod access;
 mod admission;
 mod backing;
 mod base;
+mod clock;
 mod control;
+mod copies;
 mod cursor;
 mod entries;
 mod fuse;
 mod git_settings;
 mod handles;
 mod invalidation;
-mod locks;
 mod log;
 mod lookup;
 mod mappable;
@@ -47,7 +48,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::{BackgroundSession, Notifier, Session, SessionACL};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
@@ -58,9 +59,6 @@ use weir_os::files::sync_directory;
 pub(super) use self::backing::get_descriptor_path;
 use self::backing::{BACKING_DIRECTORY, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
-#[cfg(test)]
-pub(crate) use self::handles::MAX_SEARCH_READ_DURATION;
-use self::locks::FileLocks;
 use self::log::NodeLog;
 use self::mappable::MappableFiles;
 use self::mounting::{StagedMount, read_mount_id, run_isolated};
@@ -83,6 +81,7 @@ use crate::{Error, Result, find_linked_leaf};
 const METADATA_DIRECTORY: &str = ".weir";
 const STAGING_DIRECTORY: &str = "staging";
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const WRITEBACK_INTERVAL: Duration = Duration::from_secs(5);
 /// The daemon detaches the other mounts of a deleted tree meanwhile.
 const DISCARD_DELAY: Duration = Duration::from_millis(200);
 /// How often, and how many times, a new server checks for another that is starting or stopping.
@@ -91,7 +90,6 @@ const MAX_LOCK_ATTEMPT_COUNT: usize = 6000;
 
 struct Shared {
     volume: Volume,
-    locks: FileLocks,
     mappable_files: MappableFiles,
     throttle: SearchThrottle,
     notifier: OnceLock<Notifier>,
@@ -100,8 +98,6 @@ struct Shared {
     last_git_view: git_settings::LastView,
     /// Is held while a request reads or changes the marker.
     update_lock: parking_lot::Mutex<()>,
-    /// Whether the kernel has agreed to passthrough.
-    has_passthrough: AtomicBool,
     /// Whether the tree is being deleted.
     is_discarded: AtomicBool,
     stop_sender: Sender<()>,
@@ -118,10 +114,6 @@ impl Shared {
         Ok(path)
     }
 
-    fn is_passthrough_enabled(&self) -> bool {
-        self.has_passthrough.load(Ordering::Relaxed)
-    }
-
     fn request_stop(&self) {
         // The server may have stopped already.
         let _ = self.stop_sender.send(());
@@ -134,6 +126,8 @@ pub struct MountServer {
     session: BackgroundSession,
     listener: Listener,
     mount_id: u64,
+    #[cfg(test)]
+    rewrites_log: bool,
     stop_receiver: Receiver<()>,
 }
 
@@ -165,14 +159,12 @@ impl MountServer {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, store),
-            locks: FileLocks::default(),
             mappable_files,
             throttle: SearchThrottle::default(),
             notifier: OnceLock::new(),
             device: OnceLock::new(),
             last_git_view: Default::default(),
             update_lock: Default::default(),
-            has_passthrough: AtomicBool::new(false),
             is_discarded: AtomicBool::new(false),
             stop_sender,
             directory,
@@ -208,6 +200,8 @@ impl MountServer {
                 session,
                 listener,
                 mount_id,
+                #[cfg(test)]
+                rewrites_log: crate::tests::mounted::REWRITES_LOG.get(),
                 stop_receiver,
             })
         };
@@ -228,9 +222,12 @@ impl MountServer {
             session,
             listener,
             mount_id,
+            #[cfg(test)]
+            rewrites_log,
             stop_receiver,
         } = self;
         let volume = &shared.volume;
+        let mut last_writeback_time = Instant::now();
         while stop_receiver.recv_timeout(MAINTENANCE_INTERVAL).is_err()
             && !volume.state.lock().log.is_deleted()
         {
@@ -245,6 +242,12 @@ impl MountServer {
             }
             if let Err(error) = volume.free_disk_space() {
                 tracing::warn!(%error, "cannot free the disk space of deleted edits");
+            }
+            if last_writeback_time.elapsed() >= WRITEBACK_INTERVAL {
+                last_writeback_time = Instant::now();
+                if let Err(error) = volume.write_back_edits() {
+                    tracing::warn!(%error, "cannot write the edits back to the disk");
+                }
             }
         }
         drop(listener);
@@ -272,7 +275,7 @@ impl MountServer {
             }
             // Half of the tests then load a rewritten log.
             #[cfg(test)]
-            if !shared.is_passthrough_enabled() {
+            if rewrites_log {
                 let mut state = volume.state.lock();
                 let operations = state.table.list_operations();
                 state.log.rewrite(&operations)?;

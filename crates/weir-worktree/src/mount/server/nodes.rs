@@ -11,7 +11,6 @@ use weir_format::FileState;
 
 use super::access::Users;
 use super::base::{Base, BaseRecord};
-use super::handles::IoMode;
 pub(super) use crate::mount::base_file::compute_offset;
 use crate::mount::base_file::{BaseFile, FIRST_ENTRY_OFFSET};
 pub(super) use crate::mount::protocol::Attributes;
@@ -75,7 +74,7 @@ pub(super) struct Node {
     pub lookup_count: u64,
     /// The length of stored content, once it has been read.
     pub size: Option<u64>,
-    /// Advances with each change of the backing file, or each `open` for writing that is passed through.
+    /// Advances with each change of the backing file.
     pub version: u32,
     /// Whether the kernel may have cached that a name is absent in this directory.
     pub has_cached_absence: bool,
@@ -85,7 +84,8 @@ pub(super) struct Node {
     /// Whether an update has removed the last entry of this file.
     pub was_replaced: bool,
     pub users: Users,
-    pub io_mode: IoMode,
+    /// Whether the kernel may have its pages.
+    pub is_cached: bool,
     pub entry_count: u32,
     /// Those that differ from the base, by offset and name.
     entries: BTreeMap<(u64, Box<[u8]>), Option<NodeId>>,
@@ -106,7 +106,7 @@ impl Node {
             was_revalidated: false,
             was_replaced: false,
             users: Users::default(),
-            io_mode: IoMode::default(),
+            is_cached: false,
             entry_count: 0,
             entries: BTreeMap::new(),
         }
@@ -131,7 +131,7 @@ impl Node {
 
     /// Whether the kernel may have an entry for its name.
     pub(super) fn may_be_cached(&self) -> bool {
-        self.lookup_count > 0 || self.io_mode.first_id.is_some()
+        self.lookup_count > 0
     }
 }
 
@@ -326,7 +326,12 @@ impl NodeTable {
             Operation::Define(id, content) => {
                 if let Ok(node) = self.get_mut(id) {
                     let old_content = std::mem::replace(&mut node.content, content);
-                    node.size = None;
+                    if !matches!(
+                        (old_content, content),
+                        (Content::Stored(old, _), Content::Stored(new, _)) if old.content == new.content
+                    ) {
+                        node.size = None;
+                    }
                     return Ok(Some(Operation::Define(id, old_content)));
                 }
                 let node = Node {

@@ -3,9 +3,7 @@
 use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{
-    Errno, FileAttr, Generation, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, TimeOrNow,
-};
+use fuser::{Errno, FileAttr, Generation, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry};
 use rustix::fs::FileType;
 
 use super::nodes::Attributes;
@@ -65,7 +63,7 @@ pub(super) fn to_file_attributes(stat: NodeStat) -> FileAttr {
             FileType::Directory => 1 + changed.div_euclid(1000).rem_euclid(1_000_000) as u64,
             _ => stat.size,
         },
-        blocks: stat.size.div_ceil(512),
+        blocks: stat.block_count,
         atime: to_system_time(modified),
         mtime: to_system_time(modified),
         ctime: to_system_time(changed),
@@ -96,11 +94,7 @@ fn to_system_time(nanoseconds: i64) -> SystemTime {
     }
 }
 
-pub(super) fn to_nanoseconds(time: TimeOrNow) -> i64 {
-    let time = match time {
-        TimeOrNow::SpecificTime(time) => time,
-        TimeOrNow::Now => SystemTime::now(),
-    };
+pub(super) fn to_nanoseconds(time: SystemTime) -> i64 {
     let saturate = |distance: Duration| i64::try_from(distance.as_nanos()).unwrap_or(i64::MAX);
     time.duration_since(UNIX_EPOCH)
         .map_or_else(|error| -saturate(error.duration()), saturate)

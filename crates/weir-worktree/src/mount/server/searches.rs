@@ -9,7 +9,8 @@ use super::nodes::{Content, NodeId, NodeTable};
 use super::requester::Requester;
 use crate::mount::protocol::read_monotonic_time;
 
-/// A thread searches once it has opened this many uncached stored files for reading, without a pause or an edit.
+/// A thread searches once it has opened this many stored files for reading, without a pause or an edit. That guess
+/// affects only time.
 pub(crate) const MIN_SEARCH_OPEN_COUNT: u32 = 64;
 /// A compiler opens fewer headers than this.
 const MIN_THROTTLED_OPEN_COUNT: u32 = 1024;

@@ -1,19 +1,20 @@
 //! The node table with its log, and the transactions that change both.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use rustix::time::{ClockId, clock_gettime};
 use weir_format::path::to_prefix;
 use weir_os::files::allow_absence;
 
 use super::access::RejectedRequests;
-use super::backing::{BACKING_DIRECTORY, BackingFiles, to_nanoseconds};
+use super::backing::{BACKING_DIRECTORY, BackingFiles};
 use super::base::load_base_file;
+use super::clock::FileClock;
+use super::copies::PreparedCopy;
 use super::invalidation::UnsettledDirectories;
 use super::log::NodeLog;
 use super::native::import_native_directories;
@@ -37,12 +38,16 @@ pub(super) struct State {
     pub compact_log_length: u64,
     pub rejected_requests: RejectedRequests,
     pub searches: Searches,
-    /// The edits that a process may have changed since the last listing without the kernel's noticing: through a
-    /// mapping that is passed through, or through a descriptor of an earlier mount.
+    /// The backing files that have been written since the last periodic writeback.
+    pub dirty_backing_ids: HashSet<BackingId>,
+    pub prepared_copies: HashMap<NodeId, PreparedCopy>,
+    /// The edits that a process can change without a request. A killed server of 0.6.0 has passed their backing files
+    /// through to it.
     pub unobserved_ids: HashSet<NodeId>,
     /// Those of the last transaction, if that was an update. git's index needs their attributes next, and resolving
     /// their paths again would cost as much as the update.
     pub written_files: WrittenFiles,
+    clock: FileClock,
     unreported_paths: Scope,
     unreported_change_count: usize,
 }
@@ -105,6 +110,9 @@ impl State {
             rejected_requests: RejectedRequests::default(),
             searches: Searches::default(),
             written_files: WrittenFiles::new(),
+            dirty_backing_ids: HashSet::new(),
+            prepared_copies: HashMap::new(),
+            clock: FileClock::new()?,
             unreported_paths: Scope::default(),
             unreported_change_count: 0,
         };
@@ -118,10 +126,9 @@ impl State {
         build: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
         self.written_files = WrittenFiles::new();
-        let now = clock_gettime(ClockId::Realtime);
         let mut transaction = Transaction {
             table: &mut self.table,
-            time: to_nanoseconds(now.tv_sec, now.tv_nsec),
+            time: self.clock.read_time()?,
             operations: Vec::new(),
             inverses: Vec::new(),
         };
@@ -166,7 +173,7 @@ impl State {
         if let Ok(node) = self.table.get_mut(id) {
             node.lookup_count = node.lookup_count.saturating_sub(count);
             if node.lookup_count == 0 {
-                (node.io_mode.is_cached, node.was_revalidated) = (false, false);
+                (node.is_cached, node.was_revalidated) = (false, false);
                 self.unsettled_directories.remove_directory(id);
                 self.release_node(id);
             }

@@ -53,6 +53,10 @@ pub(super) fn write_inline_files(
                     .files
                     .open_file(id, OFlags::WRONLY | OFlags::CREATE)?;
                 file.write_all(content)?;
+                let root = volume
+                    .stat_node(&volume.state.lock().table, ROOT)?
+                    .attributes;
+                (volume.files).set_owner(id, Some(root.user_id), Some(root.group_id))?;
                 volume
                     .files
                     .set_permissions(id, get_permissions(*mode, request.umask))?;
@@ -212,11 +216,7 @@ impl<'a> Updater<'a, '_> {
 
     fn is_expected_file(&self, id: NodeId, expected: ExpectedFile) -> io::Result<bool> {
         let node = self.transaction.table.get(id)?;
-        let has_writer = |backing_id| self.volume.files.has_writer(backing_id);
-        if node.users.has_begun_edit_since(self.start_time)
-            && (node.users.writer_count > 0
-                || node.content.get_backing_id().is_some_and(has_writer))
-        {
+        if node.users.has_begun_edit_since(self.start_time) && node.users.writer_count > 0 {
             return Ok(false);
         }
         let file = match node.content {

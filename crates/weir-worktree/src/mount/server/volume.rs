@@ -1,19 +1,20 @@
 //! What the threads of a server share, and the operations on the content and attributes of its nodes.
 
 use std::fs::File;
-use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, symlink};
+use std::io::{self, Read, Seek};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use fuser::TimeOrNow;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::fs::{FileType, OFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{FileType, OFlags, SeekFrom, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT};
 use rustix::io::Errno;
 use weir_format::{FileState, Mode};
+use weir_os::files::start_writeback;
 
-use super::backing::{BackingFiles, to_attributes, to_timespec};
-use super::nodes::{Attributes, BackingId, Content, NodeId, NodeTable};
+use super::backing::{BackingFiles, STAT_BLOCK_BYTES, to_attributes, to_timespec};
+use super::nodes::{Attributes, Content, NodeId, NodeTable};
+use super::replies::to_nanoseconds;
 use super::requester::Requester;
 use super::state::State;
 use super::store_client::StoreClient;
@@ -28,8 +29,8 @@ pub(super) struct Volume {
     pub state: Mutex<State>,
     pub files: BackingFiles,
     pub store: StoreClient,
-    /// Is notified when the last description of a node that is passed through has been released.
-    pub passthrough_ended: Condvar,
+    /// Is notified when a description that was open for writing has been released.
+    pub writer_released: Condvar,
     /// Is held during each sync of the log.
     sync_lock: Mutex<()>,
     /// That at the last [`Self::free_disk_space`].
@@ -42,6 +43,8 @@ pub(super) struct NodeStat {
     pub id: NodeId,
     pub file_type: FileType,
     pub size: u64,
+    /// In units of 512 bytes.
+    pub block_count: u64,
     pub link_count: u32,
     pub attributes: Attributes,
 }
@@ -53,7 +56,7 @@ pub(super) struct AttributeChange {
     pub user_id: Option<u32>,
     pub group_id: Option<u32>,
     pub size: Option<u64>,
-    pub modified: Option<i64>,
+    pub modified: Option<TimeOrNow>,
 }
 
 impl Volume {
@@ -62,7 +65,7 @@ impl Volume {
             state: Mutex::new(state),
             files,
             store,
-            passthrough_ended: Condvar::new(),
+            writer_released: Condvar::new(),
             sync_lock: Mutex::new(()),
             last_log_length: AtomicU64::new(0),
         }
@@ -102,6 +105,7 @@ impl Volume {
     /// The size of a stored file must be known.
     pub(super) fn stat_node(&self, table: &NodeTable, id: NodeId) -> io::Result<NodeStat> {
         let node = table.get(id)?;
+        let mut block_count = None;
         let (file_type, size, attributes) = match node.content {
             Content::Directory(attributes) => (FileType::Directory, 0, attributes),
             Content::Stored(file, attributes) => {
@@ -113,6 +117,8 @@ impl Volume {
             }
             Content::Edited(backing_id) | Content::Native(backing_id) => {
                 let stat = self.files.stat_file(backing_id)?;
+                // A hole of the backing file may have a dirty page of a mapping.
+                block_count = (node.users.mappable_count == 0).then_some(stat.st_blocks as u64);
                 (
                     FileType::from_raw_mode(stat.st_mode),
                     stat.st_size as u64,
@@ -124,6 +130,7 @@ impl Volume {
             id,
             file_type,
             size,
+            block_count: block_count.unwrap_or(size.div_ceil(STAT_BLOCK_BYTES)),
             link_count: node.link_count,
             attributes,
         })
@@ -151,7 +158,8 @@ impl Volume {
         let state = self.lock_with_sizes(requester, |_| [id])?;
         let stat = self.stat_node(&state.table, id)?;
         let length = stat.size.saturating_sub(offset).min(length as u64) as usize;
-        match state.table.get(id)?.content {
+        let content = state.table.get(id)?.content;
+        match (state.find_prepared_copy(id)).map_or(content, Content::Edited) {
             Content::Stored(file, _) => {
                 drop(state);
                 let mut bytes = Vec::new();
@@ -172,17 +180,18 @@ impl Volume {
                 Ok(target.into_os_string().into_encoded_bytes().into())
             }
             Content::Edited(backing_id) => {
-                let mut bytes = vec![0; length];
-                self.files
-                    .open_file(backing_id, OFlags::RDONLY)?
-                    .read_exact_at(&mut bytes, offset)?;
+                let mut file = self.files.open_file(backing_id, OFlags::RDONLY)?;
+                drop(state);
+                file.seek(io::SeekFrom::Start(offset))?;
+                let mut bytes = Vec::with_capacity(length);
+                file.take(length as u64).read_to_end(&mut bytes)?;
                 Ok(bytes.into())
             }
             Content::Directory(_) | Content::Native(_) => Err(Errno::ISDIR.into()),
         }
     }
 
-    fn read_stored_part(
+    pub(super) fn read_stored_part(
         &self,
         requester: Requester,
         stat: &NodeStat,
@@ -202,94 +211,39 @@ impl Volume {
         result
     }
 
-    /// Calls `edit` with the file `id` open for writing.
+    /// Returns the result of `lseek` to a `position` of data or of a hole.
+    pub(super) fn seek_file(
+        &self,
+        requester: Requester,
+        id: NodeId,
+        position: SeekFrom,
+    ) -> io::Result<u64> {
+        let state = self.lock_with_sizes(requester, |_| [id])?;
+        let node = state.table.get(id)?;
+        if let (Content::Edited(backing_id), 0) = (node.content, node.users.mappable_count) {
+            let file = self.files.open_file(backing_id, OFlags::RDONLY)?;
+            drop(state);
+            return Ok(rustix::fs::seek(file, position)?);
+        }
+        let size = self.stat_node(&state.table, id)?.size;
+        match position {
+            SeekFrom::Data(offset) if offset < size => Ok(offset),
+            SeekFrom::Hole(offset) if offset < size => Ok(size),
+            _ => Err(Errno::NXIO.into()),
+        }
+    }
+
+    /// Calls `edit` with the file `id` open for writing. The state is not locked meanwhile, since the disk may be slow.
     pub(super) fn edit_file<T>(
         &self,
         requester: Requester,
         id: NodeId,
         edit: impl FnOnce(&File) -> io::Result<T>,
     ) -> io::Result<T> {
-        let (_state, backing_id) = self.lock_edited(requester, id, u64::MAX)?;
-        edit(&self.files.open_file(backing_id, OFlags::WRONLY)?)
-    }
-
-    /// Locks the state for a change of the backing file of `id`. A stored file gets one, with its first `kept_length` bytes.
-    pub(super) fn lock_edited(
-        &self,
-        requester: Requester,
-        id: NodeId,
-        kept_length: u64,
-    ) -> io::Result<(MutexGuard<'_, State>, BackingId)> {
-        loop {
-            let mut state = self.lock_with_sizes(requester, |_| [id])?;
-            let node = state.table.get_mut(id)?;
-            match node.content {
-                Content::Edited(backing_id) => {
-                    node.version = node.version.wrapping_add(1);
-                    return Ok((state, backing_id));
-                }
-                Content::Stored(file, _) => {
-                    let stat = self.stat_node(&state.table, id)?;
-                    drop(state);
-                    self.files.create_file(|backing_id| {
-                        self.copy_stored_file(requester, &stat, file, kept_length, backing_id)?;
-                        self.attach_copy(id, file, backing_id)
-                    })?;
-                }
-                Content::Directory(_) | Content::Native(_) => return Err(Errno::ISDIR.into()),
-            }
-        }
-    }
-
-    fn copy_stored_file(
-        &self,
-        requester: Requester,
-        stat: &NodeStat,
-        file: FileState,
-        kept_length: u64,
-        backing_id: BackingId,
-    ) -> io::Result<()> {
-        if file.mode == Mode::Symlink {
-            let target = self.read_stored_part(requester, stat, file, 0, usize::MAX)?;
-            symlink(
-                std::ffi::OsStr::from_bytes(&target),
-                self.files.get_path(backing_id),
-            )?;
-            return self.files.sync_names();
-        }
-        let copy = self
-            .files
-            .open_file(backing_id, OFlags::WRONLY | OFlags::CREATE)?;
-        let mut length = 0;
-        while length < stat.size.min(kept_length) {
-            let part = self.read_stored_part(requester, stat, file, length, usize::MAX)?;
-            copy.write_all_at(&part, length)?;
-            length += part.len() as u64;
-        }
-        // These bytes were durable in the store, and a plain file would keep them through a power loss.
-        if length > 0 {
-            copy.sync_data()?;
-            self.files.sync_names()?;
-        }
-        Ok(())
-    }
-
-    fn attach_copy(&self, id: NodeId, copied: FileState, backing_id: BackingId) -> io::Result<()> {
-        let mut state = self.state.lock();
-        match state.table.get(id)?.content {
-            Content::Stored(file, attributes) if file.content == copied.content => {
-                self.files.set_attributes(backing_id, attributes)?;
-                state.record_change(id, None);
-                state.run_transaction(|transaction| {
-                    transaction.set_content(id, Content::Edited(backing_id))
-                })
-            }
-            // Another request has been quicker.
-            _ => {
-                self.files.delete_file(backing_id);
-                Ok(())
-            }
-        }
+        let (state, backing_id) = self.lock_edited(requester, id, u64::MAX)?;
+        let file = self.files.open_file(backing_id, OFlags::WRONLY)?;
+        drop(state);
+        edit(&file)
     }
 
     pub(super) fn change_attributes(
@@ -299,10 +253,9 @@ impl Volume {
         change: AttributeChange,
     ) -> io::Result<()> {
         let mut state = if let Some(size) = change.size {
-            let (state, backing_id) = self.lock_edited(requester, id, size)?;
-            self.files
-                .open_file(backing_id, OFlags::WRONLY)?
-                .set_len(size)?;
+            let (mut state, backing_id) = self.lock_edited(requester, id, size)?;
+            let file = self.files.open_file(backing_id, OFlags::WRONLY)?;
+            MutexGuard::unlocked(&mut state, || file.set_len(size))?;
             state
         } else {
             self.state.lock()
@@ -311,7 +264,11 @@ impl Volume {
             permissions: change.permissions.unwrap_or(old.permissions),
             user_id: change.user_id.unwrap_or(old.user_id),
             group_id: change.group_id.unwrap_or(old.group_id),
-            modified: change.modified.unwrap_or(old.modified),
+            modified: match change.modified {
+                Some(TimeOrNow::SpecificTime(time)) => to_nanoseconds(time),
+                Some(TimeOrNow::Now) => time,
+                None => old.modified,
+            },
             changed: time,
         };
         match state.table.get(id)?.content {
@@ -342,7 +299,13 @@ impl Volume {
                             tv_sec: 0,
                             tv_nsec: UTIME_OMIT,
                         },
-                        last_modification: to_timespec(modified),
+                        last_modification: match modified {
+                            TimeOrNow::SpecificTime(time) => to_timespec(to_nanoseconds(time)),
+                            TimeOrNow::Now => Timespec {
+                                tv_sec: 0,
+                                tv_nsec: UTIME_NOW,
+                            },
+                        },
                     };
                     self.files.set_times(backing_id, &times)?;
                 }
@@ -381,8 +344,31 @@ impl Volume {
         result
     }
 
+    /// Starts the writeback of the recent edits, and makes every directory entry durable. It does not fsync the edits,
+    /// since that would take a disk's error from the process that fsyncs one later.
+    pub(super) fn write_back_edits(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let mut ids = std::mem::take(&mut state.dirty_backing_ids);
+        for id in &state.unused_backing_ids {
+            ids.remove(id);
+        }
+        if ids.is_empty() && state.log.begin_sync().is_none() {
+            return Ok(());
+        }
+        drop(state);
+        for id in ids {
+            // The file may have been deleted.
+            if let Ok(file) = self.files.open_file(id, OFlags::RDONLY) {
+                start_writeback(&file);
+            }
+        }
+        self.files.sync_names()?;
+        self.sync_log()
+    }
+
     /// Deletes the unused backing files, and rewrites the log if it has grown too long.
     pub(super) fn free_disk_space(&self) -> io::Result<()> {
+        self.delete_prepared_copies();
         let unused_ids = self.state.lock().unused_backing_ids.clone();
         if !unused_ids.is_empty() {
             self.files.sync_names()?;

@@ -19,7 +19,7 @@ pub(super) fn collect_dirty_pages(shared: &Shared) -> io::Result<()> {
     let state = shared.volume.state.lock();
     let has_pages = |&id: &NodeId| {
         let node = state.table.get(id);
-        node.is_ok_and(|node| node.link_count > 0 && !node.io_mode.is_passthrough())
+        node.is_ok_and(|node| node.link_count > 0)
     };
     let ids = ids.into_iter().filter(has_pages);
     let mut files = Vec::from_iter(ids.map(|id| (id, state.table.find_path(id))));
@@ -49,22 +49,20 @@ pub(super) fn expose_unobserved_writes(shared: &Shared) -> io::Result<()> {
     let (files, mut state) = (&shared.volume.files, shared.volume.state.lock());
     let mut changed_ids = Vec::new();
     for id in Vec::from_iter(state.unobserved_ids.iter().copied()) {
-        let mut may_be_written = false;
-        if let Ok(node) = state.table.get(id)
-            && let Some(backing_id) = node.content.get_backing_id()
-        {
+        let node = state.table.get(id).ok();
+        let backing_id = node.and_then(|node| node.content.get_backing_id());
+        if let Some(backing_id) = backing_id {
             files.update_change_time(backing_id)?;
             changed_ids.push(id);
-            may_be_written = node.users.writer_count > 0 || files.has_writer(backing_id);
         }
-        if !may_be_written {
+        if !backing_id.is_some_and(|id| files.has_writer(id)) {
             state.unobserved_ids.remove(&id);
         }
     }
     drop(state);
     let notifier = shared.notifier.wait();
     let mut changed_ids = changed_ids.into_iter();
-    changed_ids.try_for_each(|id| notifier.inval_inode(INodeNo(id), -1, 0))
+    changed_ids.try_for_each(|id| notifier.inval_inode(INodeNo(id), 0, 0))
 }
 
 /// Fails if `path` no longer leads to the node `id`.

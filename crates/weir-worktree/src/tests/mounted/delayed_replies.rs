@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use weir_format::Mode;
 
-use super::shared_content::open_during_search;
 use super::{run_mounted, truncate_path};
 use crate::tests::fixture::{Fixture, make_files};
 
@@ -102,32 +101,6 @@ fn answer_that_a_checkout_overtakes_is_not_cached() {
                 "{name}, is_listing: {is_listing}"
             );
         }
-    });
-}
-
-#[test]
-fn listing_that_a_split_overtakes_does_not_restore_the_old_file() {
-    run_mounted(|| {
-        let (fixture, _reader) = open_during_search();
-        let path = fixture.get_path("file");
-        let ((start_sender, start_receiver), (end_sender, end_receiver)) = (channel(), channel());
-        let timeout = Duration::from_secs(60);
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                REPLY_DELAYS.lock().push(ReplyDelay {
-                    thread_id: rustix::thread::gettid().as_raw_pid() as u32,
-                    start_sender,
-                    end_receiver,
-                });
-                drop(path.parent().unwrap().read_dir().unwrap().next());
-            });
-            start_receiver.recv_timeout(timeout).unwrap();
-            let file = fs::File::options().append(true).open(&path);
-            file.unwrap().write_all(b" edit").unwrap();
-            drop(end_sender);
-        });
-        assert_eq!(path.metadata().unwrap().len(), 8);
-        assert_eq!(fs::read_to_string(&path).unwrap(), "old edit");
     });
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,16 +11,17 @@ use memmap2::MmapMut;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustix::fs::{CWD, FallocateFlags, RenameFlags};
+use rustix::fs::{CWD, FallocateFlags, OFlags, RenameFlags, fcntl_setfl};
 use weir_format::{Id, Mode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{MOUNTS_TREES, run_mounted};
+use super::recovery::drop_unsynced_log;
+use super::{MOUNTS_TREES, lock_record, run_mounted};
 use crate::mount::write_leaf_base;
 use crate::tests::fixture::{Files, Fixture, remove_overlapping};
 use crate::tests::operation::{Command, get_seed_count};
 
-const OPERATION_COUNT: usize = 24;
+const OPERATION_COUNT: usize = 31;
 /// An mtime before this was set by the test, and is compared.
 const MAX_SET_SECONDS: u64 = 1_000_000;
 
@@ -158,6 +159,75 @@ impl Side {
                 }
             }
             22 => return Ok(self.fixture.get_status_lines().join(", ")),
+            23 => {
+                let mut file = open(libc::O_APPEND)?;
+                fcntl_setfl(&file, OFlags::empty())?;
+                file.seek(io::SeekFrom::Start(offset))?;
+                file.write_all(&bytes)?;
+                fcntl_setfl(&file, OFlags::APPEND)?;
+                file.write_all(b"end")?;
+            }
+            24 => {
+                // Only since Linux 6.6 does tmpfs take this flag.
+                let mut file = open(libc::O_DIRECT).or_else(|_| open(0))?;
+                fcntl_setfl(&file, OFlags::empty())?;
+                file.write_all(&bytes)?;
+            }
+            25 => {
+                let (holder, other) = (open(0)?, open(0)?);
+                holder.lock()?;
+                lock_record(&holder, libc::F_RDLCK)?;
+                // SAFETY: nothing else uses the file while it is mapped.
+                let _mapping = unsafe { MmapMut::map_mut(&holder) }?;
+                drop(holder);
+                // The reply to this request follows any release.
+                other.sync_all()?;
+                let results = (other.try_lock_shared(), lock_record(&other, libc::F_WRLCK));
+                return Ok(format!("{results:?}"));
+            }
+            26 => {
+                let file = File::open(&path)?;
+                let read_time = || {
+                    file.metadata()
+                        .map(|stat| (stat.ctime(), stat.ctime_nsec()))
+                };
+                let old_time = read_time()?;
+                // File times have the granularity of the kernel's tick.
+                std::thread::sleep(Duration::from_millis(11));
+                match offset {
+                    0 => drop(open(0)?),
+                    3 => fs::hard_link(&path, &other_path)?,
+                    _ => rename(RenameFlags::empty())?,
+                }
+                self.fixture.get_status_lines();
+                return Ok(format!("has_changed: {}", read_time()? != old_time));
+            }
+            27 => {
+                // A commit or a checkout would treat each kind's owners in its own way.
+                let old = path.metadata()?;
+                let result = chown(&path, Some(offset as u32), Some(permissions));
+                let new = path.metadata()?;
+                chown(&path, Some(old.uid()), Some(old.gid()))?;
+                return Ok(format!("{result:?} {} {}", new.uid(), new.gid()));
+            }
+            28 | 29 => {
+                open(libc::O_CREAT | libc::O_APPEND)?.write_all(b"unsynced")?;
+                if operation == 28 {
+                    let flags = [libc::O_SYNC, libc::O_DSYNC][offset as usize % 2];
+                    open(flags)?.write_all_at(b"synced", offset)?;
+                } else {
+                    // SAFETY: nothing else uses the file while it is mapped.
+                    let mut mapping = unsafe { MmapMut::map_mut(&open(0)?) }?;
+                    mapping[0] ^= 1;
+                    mapping.flush()?;
+                }
+                // A loss of power keeps what these calls have confirmed. A plain tree has no log to lose.
+                self.descriptors = [None, None];
+                if self.fixture.mount.is_some() {
+                    drop_unsynced_log(&mut self.fixture);
+                    self.fixture.reopen();
+                }
+            }
             _ => {
                 self.descriptors = [None, None];
                 if self.fixture.mount.take().is_some() {
@@ -169,7 +239,7 @@ impl Side {
     }
 }
 
-/// Returns the type, permissions, link count, content and explicit mtime of everything below `root`.
+/// Returns the type, permissions, owner, link count, content and explicit mtime of everything below `root`.
 fn describe_directory(root: &Path) -> BTreeMap<PathBuf, String> {
     let mut descriptions = BTreeMap::new();
     let mut directories = vec![root.to_owned()];
@@ -190,8 +260,12 @@ fn describe_directory(root: &Path) -> BTreeMap<PathBuf, String> {
                 let hash = xxh3_64(&fs::read(&path).unwrap());
                 format!("{} {} {hash} {time:?}", metadata.nlink(), metadata.len())
             };
+            let owner = (metadata.uid(), metadata.gid());
             let relative_path = path.strip_prefix(root).unwrap().to_owned();
-            descriptions.insert(relative_path, format!("{:o} {content}", metadata.mode()));
+            descriptions.insert(
+                relative_path,
+                format!("{:o} {owner:?} {content}", metadata.mode()),
+            );
         }
     }
     descriptions
@@ -210,8 +284,12 @@ fn compare_sides() {
         MOUNTS_TREES.set(true);
         let mut mounted = Side::new(seed);
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
-        for step in 0..500 {
-            let operation = random.random_range(0..OPERATION_COUNT);
+        for step in 0..650 {
+            // A hard link rarely succeeds, so it is drawn twice as often.
+            let operation = match random.random_range(0..=OPERATION_COUNT) {
+                OPERATION_COUNT => 13,
+                operation => operation,
+            };
             let [expected, actual] = [&mut plain, &mut mounted].map(|side| {
                 let result = side
                     .run_operation(operation)

@@ -1,5 +1,6 @@
 //! Runs the tests that hold for both kinds of tree on mounted ones, and has those that only a mount needs.
 
+mod attributes;
 mod build_directories;
 pub(crate) mod delayed_replies;
 mod differential;
@@ -29,30 +30,30 @@ pub(super) static DESCRIPTOR_COPY_LOCK: RwLock<()> = RwLock::new(());
 
 thread_local! {
     static MOUNTS_TREES: Cell<bool> = const { Cell::new(false) };
-    /// Whether a server that this thread starts passes edits through. In a user namespace it cannot.
-    pub(crate) static USES_PASSTHROUGH: Cell<bool> = const { Cell::new(true) };
+    /// Whether a server that this thread starts rewrites its log when it stops.
+    pub(crate) static REWRITES_LOG: Cell<bool> = const { Cell::new(true) };
 }
 
-/// Runs `test` with fixtures whose trees are mounted, with and without passthrough.
+/// Runs `test` with fixtures whose trees are mounted, with and without a rewrite of the log between mounts.
 fn run_mounted(test: impl Fn() + Sync) {
     if let Err(error) = check_mounting_is_permitted() {
         return report_skip(&error.to_string());
     }
-    let run_test = |uses_passthrough| {
+    let run_test = |rewrites_log| {
         // The server copies its descriptor table often, and the kernel grants no lease on a file that a copy has open.
         let guard = DESCRIPTOR_COPY_LOCK.write();
         // SAFETY: this new thread holds no descriptor.
         unsafe { unshare_descriptors() }.unwrap();
         drop(guard);
         MOUNTS_TREES.set(true);
-        USES_PASSTHROUGH.set(uses_passthrough);
+        REWRITES_LOG.set(rewrites_log);
         test();
     };
     // With one test thread, the harness would run `test` on the main thread.
-    for uses_passthrough in [true, false] {
-        let result = std::thread::scope(|scope| scope.spawn(|| run_test(uses_passthrough)).join());
+    for rewrites_log in [true, false] {
+        let result = std::thread::scope(|scope| scope.spawn(|| run_test(rewrites_log)).join());
         if let Err(panic) = result {
-            eprintln!("uses_passthrough: {uses_passthrough}");
+            eprintln!("rewrites_log: {rewrites_log}");
             std::panic::resume_unwind(panic);
         }
     }
@@ -63,6 +64,23 @@ fn truncate_path(path: &Path, length: libc::off_t) {
     let path = std::ffi::CString::new(path.as_os_str().as_encoded_bytes()).unwrap();
     // SAFETY: `path` is a C string.
     assert_eq!(unsafe { libc::truncate(path.as_ptr(), length) }, 0);
+}
+
+/// Sets a lock of `lock_type` on all of the description `file`, without waiting.
+fn lock_record(file: &std::fs::File, lock_type: libc::c_int) -> std::io::Result<()> {
+    let lock = libc::flock {
+        l_type: lock_type as _,
+        l_whence: 0,
+        l_start: 0,
+        l_len: 0,
+        l_pid: 0,
+    };
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
+    // SAFETY: the descriptor is open, and `lock` outlives the call.
+    match unsafe { libc::fcntl(descriptor, libc::F_OFD_SETLK, &lock) } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
+    }
 }
 
 /// The server of a fixture's tree, on threads of this process.

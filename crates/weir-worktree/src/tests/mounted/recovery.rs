@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use weir_format::Record;
 use weir_history::{HistoryError, PickDirection, RecordSink};
@@ -16,14 +18,19 @@ use crate::{CommitRequest, Error, TreeContext, WarningKind};
 
 const LOG_PATH: &str = ".weir/mount/nodes";
 
-/// Starts a new boot, with only that part of the mount's log which has been fsynced.
-fn cut_power(fixture: &mut Fixture) {
+/// Unmounts the tree, and keeps only that part of the mount's log which has been fsynced.
+pub(super) fn drop_unsynced_log(fixture: &mut Fixture) {
     let mut log = fs::read(fixture.get_path(LOG_PATH)).unwrap();
     log.truncate(u64::from_le_bytes(log[16..24].try_into().unwrap()) as usize);
     fixture.mount = None;
     fs::write(fixture.get_path(LOG_PATH), log).unwrap();
     // The copy is never fsynced.
     fs::write(fixture.get_path(".weir/mount/nodes.copy"), "").unwrap();
+}
+
+/// Starts a new boot after [`drop_unsynced_log`].
+fn cut_power(fixture: &mut Fixture) {
+    drop_unsynced_log(fixture);
     fixture.reboot();
 }
 
@@ -102,6 +109,47 @@ fn a_power_loss_keeps_updates_commits_and_fsynced_edits() {
             ["modified appended", "deleted moved", "added target"]
         );
     });
+}
+
+/// Returns whether the mount's log has been fsynced up to its end.
+fn is_log_durable(fixture: &Fixture) -> bool {
+    let log = fs::read(fixture.get_path(LOG_PATH)).unwrap();
+    log[16..24] == (log.len() as u64).to_le_bytes()
+}
+
+#[test]
+fn an_unsynced_edit_becomes_durable_without_a_command() {
+    run_mounted(|| {
+        let mut fixture = Fixture::with_files(false, &[("file", "old")]);
+        fixture.write("file", "new");
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !is_log_durable(&fixture) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        cut_power(&mut fixture);
+        assert_eq!(fixture.read_disk(), make_files(&[("file", "new")]));
+    });
+}
+
+/// It passes on a kernel that offers `FUSE_HAS_SYNCFS`, which Linux 7.3 does not.
+#[test]
+#[should_panic(expected = "known issue: syncfs leaves an edit unsynced")]
+fn syncfs_makes_every_edit_durable() {
+    let are_durable = AtomicBool::new(false);
+    run_mounted(|| {
+        let fixture = Fixture::new(false);
+        // The periodic writeback cannot follow each of these.
+        let is_durable = |index: u32| {
+            fixture.write(&index.to_string(), "new");
+            rustix::fs::syncfs(File::open(&fixture.root).unwrap()).unwrap();
+            is_log_durable(&fixture)
+        };
+        are_durable.store((0..5).all(is_durable), Ordering::Relaxed);
+    });
+    assert!(
+        are_durable.into_inner(),
+        "known issue: syncfs leaves an edit unsynced"
+    );
 }
 
 #[test]

@@ -7,9 +7,9 @@ use std::path::Path;
 
 use memmap2::{Mmap, MmapMut};
 
-use super::{USES_PASSTHROUGH, run_mounted, truncate_path};
-use crate::mount::{MAX_SEARCH_READ_DURATION, MIN_SEARCH_OPEN_COUNT};
-use crate::tests::fixture::{Fixture, make_files};
+use super::{lock_record, run_mounted, truncate_path};
+use crate::mount::MIN_SEARCH_OPEN_COUNT;
+use crate::tests::fixture::Fixture;
 use crate::tests::silent_writes::map_file;
 
 /// `munmap` writes dirty pages back under this process's mmap lock, which the server's threads may need meanwhile.
@@ -125,7 +125,7 @@ fn each_store_through_a_mapping_of_a_new_file_is_found() {
 }
 
 /// Returns a tree with `file`, and that as a search has opened it.
-pub(super) fn open_during_search() -> (Fixture, File) {
+fn open_during_search() -> (Fixture, File) {
     let paths = Vec::from_iter((0..=MIN_SEARCH_OPEN_COUNT).map(|index| format!("d/{index}")));
     let mut files = Vec::from_iter(paths.iter().map(|path| (&**path, "old")));
     files.push(("file", "old"));
@@ -138,7 +138,7 @@ pub(super) fn open_during_search() -> (Fixture, File) {
 }
 
 #[test]
-fn edit_of_a_file_that_a_search_has_open_changes_no_object_and_shares_its_locks() {
+fn edit_of_a_file_that_a_search_has_open_reaches_that_reader_and_no_object() {
     type Edit = fn(&Path);
     let edits: [(Edit, &str); 3] = [
         (|path| fs::write(path, "new").unwrap(), "new"),
@@ -159,11 +159,6 @@ fn edit_of_a_file_that_a_search_has_open_changes_no_object_and_shares_its_locks(
             edit(&path);
             assert_eq!(fs::read_to_string(&path).unwrap(), expected);
             assert_eq!(fixture.get_status_lines()[0], "modified file");
-            let expected = if USES_PASSTHROUGH.get() {
-                "old"
-            } else {
-                expected
-            };
             assert_eq!(std::io::read_to_string(&reader).unwrap(), expected);
 
             let other = File::open(&path).unwrap();
@@ -178,56 +173,20 @@ fn edit_of_a_file_that_a_search_has_open_changes_no_object_and_shares_its_locks(
 }
 
 #[test]
-fn edit_that_waits_for_a_search_is_kept_if_another_splits_the_file() {
+fn record_lock_and_mapping_of_a_search_belong_to_the_file_that_a_writer_opens() {
     run_mounted(|| {
         let (fixture, reader) = open_during_search();
-        let path = fixture.get_path("file");
-        let append = || {
-            let file = File::options().append(true).open(&path);
-            file.unwrap().write_all(b" edit").unwrap();
-        };
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                // The second wait then includes the split and the reader's release.
-                std::thread::sleep(MAX_SEARCH_READ_DURATION / 2);
-                append();
-            });
-            scope.spawn(|| {
-                append();
-                drop(reader);
-            });
-        });
-        assert_eq!(fs::read_to_string(&path).unwrap(), "old edit edit");
-    });
-}
-
-#[test]
-fn reader_that_opens_a_file_after_its_split_sees_later_edits() {
-    run_mounted(|| {
-        let (fixture, first_reader) = open_during_search();
-        let path = fixture.get_path("file");
-        // This splits the file, and edits nothing.
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&first_reader);
-        let descriptor_path = format!("/proc/thread-self/fd/{descriptor}");
-        let open_for_writing = || File::options().write(true).open(descriptor_path).is_ok();
-        std::thread::scope(|scope| scope.spawn(open_for_writing).join().unwrap());
-        let second_reader = File::open(&path).unwrap();
-        fs::write(&path, "new").unwrap();
-        assert_eq!(std::io::read_to_string(second_reader).unwrap(), "new");
-    });
-}
-
-#[test]
-fn checkout_replaces_a_file_whose_split_the_kernel_has_not_looked_up() {
-    run_mounted(|| {
-        let (mut fixture, reader) = open_during_search();
+        // SAFETY: nothing truncates the file.
+        let mapping = unsafe { Mmap::map(&reader) }.unwrap();
+        lock_record(&reader, libc::F_RDLCK).unwrap();
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(&reader);
-        let path = format!("/proc/thread-self/fd/{descriptor}");
-        let result = File::options().write(true).open(path).map(drop);
-        assert_eq!(result.is_err(), USES_PASSTHROUGH.get());
-        let id = fixture.store_files(None, &make_files(&[("file", "new")]));
-        fixture.checkout(id).unwrap();
-        assert_eq!(fs::read(fixture.get_path("file")).unwrap(), b"new");
+        let descriptor_path = format!("/proc/thread-self/fd/{descriptor}");
+        for path in [&fixture.get_path("file"), Path::new(&descriptor_path)] {
+            let writer = File::options().write(true).open(path).unwrap();
+            assert!(lock_record(&writer, libc::F_WRLCK).is_err());
+            writer.write_all_at(b"new", 0).unwrap();
+            assert_eq!(&*mapping, b"new");
+        }
     });
 }
 

@@ -291,6 +291,7 @@ fn a_file_of_several_chunks_is_read_at_any_offset_and_edited() {
         content[5 << 20] ^= 1;
         file.write_all_at(&content[5 << 20..][..1], 5 << 20)
             .unwrap();
+        drop(file);
         fixture.commit(&[]).unwrap();
         fixture.mount = None;
         fixture.reopen();

@@ -14,7 +14,7 @@ use crate::support::{
     send_signal, wait_until,
 };
 
-fn kill_server(agent: &Agent) {
+pub(super) fn kill_server(agent: &Agent) {
     let pid = agent
         .read_file(".weir/mount/server.pid")
         .trim()
@@ -531,7 +531,6 @@ fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() 
     let cluster = Cluster::start(2);
     let (_leaf, agent) = add_mounted_tree(&cluster);
     agent.write_file(".gitignore", "ignored\n");
-    // Only the mapping of an unedited file is not passed through.
     for name in ["closed", "ignored", "new"] {
         run_script(&agent, &format!("mv file {name}"));
         agent.run_json(&["restore", "file"]);
@@ -561,27 +560,18 @@ fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() 
 }
 
 #[test]
-fn stores_through_a_mapping_of_an_edit_outlast_a_killed_server() {
+fn killed_server_keeps_a_synced_store_into_an_edit_and_marks_the_file() {
     if !can_mount_trees() {
         return;
     }
     let cluster = Cluster::start(2);
     let (_leaf, agent) = add_mounted_tree(&cluster);
     agent.write_file("edit", "000");
-    let mut mapping = store_through_mapping(&agent, "edit", "001");
-    if fs::read(agent.directory.join(".weir/mount/mappable")).is_ok() {
-        return eprintln!("skipped: FUSE passthrough is not permitted");
-    }
+    let mapping = store_through_mapping(&agent, "edit", "001");
+    mapping.flush().unwrap();
     kill_server(&agent);
-    assert_eq!(list_damaged_paths(&agent), [""; 0]);
-    for (expected, next) in [("001", "002"), ("002", "003"), ("003", "004")] {
-        agent.run_json(&["commit", "-m", expected]);
-        assert_eq!(
-            agent.run_json(&["cat", "HEAD", "edit"])["content"],
-            expected
-        );
-        mapping.copy_from_slice(next.as_bytes());
-    }
+    assert_eq!(list_damaged_paths(&agent), ["edit"]);
+    assert_eq!(agent.read_file("edit"), "001");
 }
 
 #[test]
