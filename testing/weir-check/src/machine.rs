@@ -21,7 +21,7 @@ use crate::load::{backup, confined, duplicate, events, tip_checks};
 use crate::observer::{Observer, parse_manifest};
 use crate::process::Process;
 use crate::record::{Event, Expectation, Id, Role};
-use crate::sandbox::{self, TREE_TOKEN_PREFIX};
+use crate::sandbox;
 use crate::tree::{STORM_PREFIX, Tree, is_mounted_tree};
 
 /// The roles of a machine's leaves, in order. The second takes its feed from the first, as a relay.
@@ -467,19 +467,8 @@ fn observe_hub(
             }
         });
         Observer::new(session, hub, Role::Hub).run(move |manifest| {
-            let [author, pushed_by] =
-                ["author", "pushed_by"].map(|field| manifest[field].as_str().map(str::to_owned));
             match parse_manifest(manifest) {
                 Ok((full_id, manifest)) => {
-                    let mut names = author.iter().chain(&pushed_by);
-                    if names.any(|name| name.starts_with(TREE_TOKEN_PREFIX)) {
-                        session.recorder.record_event(Event::Pusher {
-                            node: hub.name.clone(),
-                            id: manifest.id,
-                            author: author.unwrap_or_default(),
-                            pushed_by,
-                        });
-                    }
                     let _ = sender.send((full_id, manifest.id));
                     if listed.lock().insert(manifest.id) {
                         session.recorder.record_event(Event::Manifest(manifest));

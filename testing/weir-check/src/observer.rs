@@ -1,6 +1,6 @@
 //! Records what one node shows, over time.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::thread;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use serde_json::Value;
 use crate::client::{Cli, List, Node, Response, get_field};
 use crate::load::{Phase, Session};
 use crate::record::{Event, Id, Manifest, Missing, Role, Time};
+use crate::sandbox::TREE_TOKEN_PREFIX;
 use crate::tree::STORM_PREFIX;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -46,6 +47,8 @@ pub(crate) struct Observer<'a> {
     node: &'a dyn Node,
     role: Role,
     known: HashSet<Id>,
+    /// The last recorded `pushed_by` of each commit of a tree with its own token.
+    pushers: HashMap<Id, Option<String>>,
     next_complete_listing: Time,
     next_snapshot: Time,
     /// The error code of the last poll, if it failed.
@@ -66,6 +69,7 @@ impl<'a> Observer<'a> {
             node,
             role,
             known: HashSet::new(),
+            pushers: HashMap::new(),
             next_complete_listing: 0,
             next_snapshot: 0,
             failure_code: None,
@@ -217,6 +221,11 @@ impl<'a> Observer<'a> {
             .iter()
             .map(|manifest| get_field(manifest, "id"))
             .collect::<Response<Vec<Id>>>()?;
+        if self.role == Role::Hub {
+            for (&id, manifest) in ids.iter().zip(&manifests) {
+                self.record_pusher(id, manifest);
+            }
+        }
         let mut absent = Vec::new();
         if is_complete {
             let listed: HashSet<Id> = ids.iter().copied().collect();
@@ -244,6 +253,23 @@ impl<'a> Observer<'a> {
             handle_manifest(manifest);
         }
         Ok(())
+    }
+
+    /// Records the pusher of the listed `manifest`, if that has changed and a tree's token is involved.
+    fn record_pusher(&mut self, id: Id, manifest: &Value) {
+        let [author, pushed_by] =
+            ["author", "pushed_by"].map(|field| manifest[field].as_str().map(str::to_owned));
+        let mut names = author.iter().chain(&pushed_by);
+        if names.any(|name| name.starts_with(TREE_TOKEN_PREFIX))
+            && self.pushers.insert(id, pushed_by.clone()).as_ref() != Some(&pushed_by)
+        {
+            self.session.recorder.record_event(Event::Pusher {
+                node: self.node.get_name().to_owned(),
+                id,
+                author: author.unwrap_or_default(),
+                pushed_by,
+            });
+        }
     }
 
     fn record_tip(&self) -> Response<()> {

@@ -20,7 +20,7 @@ pub(super) fn check_pushers(history: &History, report: &mut Report) {
                     _ => None,
                 }),
         );
-    // A hub that has fetched a commit by itself names no token, but that commit must have been pushed to another.
+    // A hub may fetch a commit before it gets the name, so only its last answer must have one.
     let mut has_pusher = BTreeMap::<_, bool>::new();
     for record in &history.records {
         if let Event::Pusher {
@@ -33,14 +33,27 @@ pub(super) fn check_pushers(history: &History, report: &mut Report) {
                 .is_some_and(|manifest| messages.contains(&manifest.message))
         {
             report.add_count("compared_pushers", 1);
-            *has_pusher.entry(id).or_default() |= pushed_by.is_some();
+            has_pusher.insert((node, id), pushed_by.is_some());
             if pushed_by.as_ref().is_some_and(|name| name != author) {
                 let description = format!("{node} lists {id} of {author} with {pushed_by:?}");
                 report.add_violation("I16.wrong_pusher", description);
             }
         }
     }
-    for (id, _) in has_pusher.iter().filter(|(_, has_pusher)| !**has_pusher) {
-        report.add_violation("I16.no_pusher", format!("no hub names a token for {id}"));
+    // A removed hub takes no final snapshot.
+    let final_nodes =
+        HashSet::<_>::from_iter(
+            history
+                .records
+                .iter()
+                .filter_map(|record| match &record.event {
+                    Event::Snapshot { node, .. } => Some(node),
+                    _ => None,
+                }),
+        );
+    for ((node, id), has_pusher) in has_pusher {
+        if !has_pusher && final_nodes.contains(node) {
+            report.add_violation("I16.no_pusher", format!("{node} names no token for {id}"));
+        }
     }
 }

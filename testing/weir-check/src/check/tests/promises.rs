@@ -317,9 +317,17 @@ fn i16_requires_the_token_of_the_commits_own_tree() {
         };
         [(50, event)]
     };
-    let names = [Some("tree-1"), None];
-    let events = names.map(|name| build_pusher("tree-1", name));
-    assert_violations(events.concat(), &[]);
+    let [named, unnamed] = [Some("tree-1"), None].map(|name| build_pusher("tree-1", name));
+    assert_violations([unnamed.clone(), named.clone()].concat(), &[]);
+    assert_violations(
+        [named.clone(), unnamed.clone()].concat(),
+        &["I16.no_pusher"],
+    );
+    let mut named_elsewhere = named;
+    if let Event::Pusher { node, .. } = &mut named_elsewhere[0].1 {
+        *node = "hub-2".into();
+    }
+    assert_violations([unnamed, named_elsewhere].concat(), &["I16.no_pusher"]);
     assert_violations(build_pusher("tree-1", None), &["I16.no_pusher"]);
     for (author, pushed_by) in [
         ("tree-1", Some("tree-2")),
