@@ -21,14 +21,18 @@ REVERT_PREFIX = "revert/"
 MAX_CULPRIT_COUNT = 10
 
 
-def repeat_until_final(request: Callable[[], JsonObject]) -> JsonObject:
-    """Repeats `request` until its result is not a retryable error."""
+def repeat_until_final(
+    request: Callable[[], JsonObject], handle_retry: Callable[[WeirError], None] | None = None
+) -> JsonObject:
+    """Repeats `request` until its result is not a retryable error, each of which it reports."""
     while True:
         try:
             return request()
         except WeirError as error:
             if not error.retryable:
                 raise
+            if handle_retry:
+                handle_retry(error)
         time.sleep(RETRY_DELAY_SECONDS)
 
 
@@ -50,14 +54,14 @@ class Branch:
         self.client.request_json("POST", "/v1/pauses", body)
         print_event(f"{'paused' if is_paused else 'resumed'} {self.name}")
 
-    def land_commit(self, source_id: str) -> str:
-        """Returns the id of the landing."""
+    def land_commit(self, source_id: str, handle_retry: Callable[[WeirError], None]) -> str:
+        """Returns the id of the landing. `handle_retry` gets each retryable refusal."""
         body = json.dumps({"branch": self.name, "source": source_id}).encode()
         request = partial(self.client.request_json, "POST", "/v1/landings", body)
         while True:
             # A long pause uses up the client's attempts, and the last may be at a stopped hub.
             with suppress(OSError, HTTPException):
-                return str(repeat_until_final(request)["id"])
+                return str(repeat_until_final(request, handle_retry)["id"])
 
 
 @dataclass
@@ -191,7 +195,17 @@ class Repair:
 
     def land_revert(self, revert_id: str) -> int:
         """Lands the revert of the remaining culprits, and returns the landing's index."""
-        landing_index = self.extend_mainline(self.branch.land_commit(revert_id))
+        is_waiting = False
+
+        def handle_retry(error: WeirError) -> None:
+            nonlocal is_waiting
+            # Another required check, such as a review, may take hours.
+            if error.code == "checks_pending" and not is_waiting:
+                is_waiting = True
+                print_event(f"waiting for checks on {revert_id}: {error}")
+                self.resume_branch()
+
+        landing_index = self.extend_mainline(self.branch.land_commit(revert_id, handle_retry))
         self.resume_branch()
         self.reverts = {key: value for key, value in self.reverts.items() if value != revert_id}
         for index, revert_index in self.culprits.items():

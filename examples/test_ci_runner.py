@@ -120,6 +120,25 @@ class RunnerTest(unittest.TestCase):
         checks = self.run_weir("-C", "agent", "check", "list", landing_ids["right"])["checks"]
         self.assertEqual([check["message"] for check in checks], ["exit status 1"])
 
+    def test_runner_ends_its_pause_while_its_revert_waits_for_a_review(self) -> None:
+        cluster = ["--directory", "cluster"]
+        output = "--output=cluster/reviewer.toml"
+        self.run_weir("token", "create", "reviewer", "--check=review", output, *cluster)
+        self.run_weir("clone", "cluster/reviewer.toml", "reviewer", "--no-daemon")
+        self.run_weir("branch", "protect", "main", "--tip-check=ci", *cluster)
+        self.run_weir("-C", "runner", "check", "set", self.root_id, "ci", "passed")
+        names = ["left", "right", "bad"]
+        landing_ids = [self.land_commit(self.push_task(name))["id"] for name in names]
+        policy = ["--tip-check=ci", "--require-check=review"]
+        self.run_weir("branch", "protect", "main", *policy, *cluster)
+        self.start_runner()
+        self.wait_for_line("paused main")
+        self.wait_for_line("resumed main")
+        [line] = [line for line in self.lines if line.startswith("waiting for checks on ")]
+        revert_id = line.split()[4].rstrip(":")
+        self.run_weir("-C", "reviewer", "check", "set", revert_id, "review", "passed")
+        self.wait_for_line(f"reverted {landing_ids[-1]}")
+
     def test_runner_reverts_nothing_for_a_failure_that_does_not_repeat(self) -> None:
         self.run_weir("branch", "protect", "main", "--tip-check=ci", "--directory", "cluster")
         self.start_runner("--tips-only", "--", "sh", "-c", f"! rm {self.root}/fail-once")
