@@ -54,6 +54,8 @@ pub(crate) struct SourceState {
     pub(crate) id: Id,
     pub(crate) branch: String,
     pub(crate) has_child: bool,
+    /// Whether the limits of the request's token allow closing it.
+    pub(crate) may_close: bool,
 }
 
 pub(crate) enum Decision {
@@ -109,6 +111,8 @@ pub(crate) struct Run {
     /// Whether the queue has no other work, so that reading a source and merging its content delays nothing.
     pub(crate) is_idle: bool,
     pub(crate) is_finalized: bool,
+    /// Until this is true, a landing has the result that 0.6.0 gives it.
+    pub(crate) is_finalized_at_0_7: bool,
 }
 
 /// A head that a branch had when it became protected.

@@ -9,6 +9,7 @@ mod adoption;
 mod batch;
 mod closing;
 mod error;
+mod foreign_commits;
 mod heads;
 mod host;
 mod job;

@@ -9,8 +9,11 @@ use weir_history::{
 use weir_protocol::{Action, Membership, RefusalReason};
 use weir_store::{ManifestInfo, Store};
 
+use crate::batch::Run;
 use crate::error::LandingError;
+use crate::foreign_commits::ForeignCommits;
 use crate::landing::Landing;
+use crate::tip::iterate_open_heads;
 
 /// Whether a client whose token may have limits has pushed `id`. What a leader has written has passed them.
 pub(crate) fn has_confined_pusher(
@@ -18,11 +21,16 @@ pub(crate) fn has_confined_pusher(
     membership: &Membership,
     id: Id,
 ) -> Result<bool, HistoryError> {
-    let text = store.find_pusher_text(id)?;
-    let pusher = text.as_deref().map(Pusher::parse);
-    Ok(pusher.is_some_and(|pusher| {
-        pusher.unix_time > 0 && membership.may_be_confined(&pusher.token_name)
-    }))
+    let Some(text) = store.find_pusher_text(id)? else {
+        return Ok(may_unknown_pusher_be_confined(membership));
+    };
+    let pusher = Pusher::parse(&text);
+    Ok(pusher.unix_time > 0 && membership.may_be_confined(&pusher.token_name))
+}
+
+/// A commit has no pusher if the hubs have lost it, and got it back from another leaf than its maker's.
+fn may_unknown_pusher_be_confined(membership: &Membership) -> bool {
+    membership.is_finalized() && membership.has_had_confined_token()
 }
 
 impl Landing {
@@ -39,24 +47,32 @@ impl Landing {
     }
 
     /// As [`Self::authorize_changes`], for what the `commits` on branches outside the limits change and `tip` lacks. A
-    /// source that undoes such a change would mark that work as landed, and close it, without it. Children come first.
+    /// source that undoes such a change would mark that work as landed without it. Children come first.
     pub(crate) fn authorize_dropped_changes(
         &self,
         history: &History,
         tip: &Tree,
         commits: &[ManifestInfo],
+        run: &Run,
     ) -> Result<(), LandingError> {
         if self.limits.paths.is_empty() {
             return Ok(());
         }
+        let foreign = ForeignCommits::new(&self.limits, commits);
         // The first and the last state of each path.
         let mut states = BTreeMap::new();
-        for commit in commits.iter().rev() {
-            // A merge repeats the changes of its other parents.
-            if commit.parents.len() < 2 && self.authorize(Action::Commit(&commit.branch)).is_err() {
-                for change in history.diff(commit.parents.first().copied(), Some(commit.id))? {
-                    states.entry(change.path).or_insert((change.old, None)).1 = change.new;
-                }
+        for commit in commits
+            .iter()
+            .rev()
+            .filter(|commit| foreign.contains(commit.id))
+        {
+            let changes = match commit.parents[..] {
+                _ if run.is_finalized_at_0_7 => foreign.list_net_changes(history, commit.id)?,
+                [] | [_] => history.diff(commit.parents.first().copied(), Some(commit.id))?,
+                _ => continue,
+            };
+            for change in changes {
+                states.entry(change.path).or_insert((change.old, None)).1 = change.new;
             }
         }
         for (path, (old, new)) in states {
@@ -65,6 +81,26 @@ impl Landing {
             }
         }
         Ok(())
+    }
+
+    /// Returns the heads among `commits` that the token may not close, and a part of whose changes the source has undone.
+    pub(crate) fn list_dropped_heads(
+        &self,
+        history: &History,
+        commits: &[ManifestInfo],
+        run: &Run,
+    ) -> Result<Vec<Id>, HistoryError> {
+        if self.limits.branches.is_empty() || !run.is_finalized_at_0_7 {
+            return Ok(Vec::new());
+        }
+        let foreign = ForeignCommits::new(&self.limits, commits);
+        let mut dropped_ids = Vec::new();
+        for head in iterate_open_heads(commits).filter(|head| foreign.contains(head.id)) {
+            if foreign.is_undone(history, head.id, self.source)? {
+                dropped_ids.push(head.id);
+            }
+        }
+        Ok(dropped_ids)
     }
 
     /// As [`Self::authorize_changes`], for the submodules of the landing with `header`, which are not in its tree.
@@ -101,14 +137,15 @@ impl Landing {
         &self,
         membership: &Membership,
     ) -> Result<(), LandingError> {
-        let Some(name) =
-            (self.token_name.as_deref()).filter(|name| membership.may_be_confined(name))
-        else {
-            return Ok(());
+        let message = match self.token_name.as_deref() {
+            Some(name) if membership.may_be_confined(name) => format!(
+                "the token {name:?} pushed it, and may have limits, so it lands only with `weir land`"
+            ),
+            None if may_unknown_pusher_be_confined(membership) => {
+                "the token that pushed it is unknown, and may have limits, so it lands only with `weir land`".to_owned()
+            }
+            _ => return Ok(()),
         };
-        let message = format!(
-            "the token {name:?} pushed it, and may have limits, so it lands only with `weir land`"
-        );
         Err(LandingError::Refused(RefusalReason::Forbidden, message))
     }
 }

@@ -3,10 +3,11 @@
 //! That work is in the merge base, so the merge would take only what the source added to it.
 
 use foldhash::HashSet;
-use weir_format::{Id, escape_path};
-use weir_history::{History, Tree, UndoneQuery};
+use weir_format::{Id, Manifest, escape_path};
+use weir_history::{History, HistoryError, Tree, UndoneQuery};
 use weir_protocol::RefusalReason;
 
+use crate::batch::Run;
 use crate::error::LandingError;
 use crate::mainline::Divergence;
 
@@ -16,11 +17,14 @@ pub(crate) fn refuse_reverted_work(
     recent_trees: &[Tree],
     branch: &str,
     divergence: &Divergence,
-    is_finalized: bool,
+    run: &Run,
 ) -> Result<(), LandingError> {
     let mut landings = divergence.continued_landings.clone();
-    if is_finalized {
+    if run.is_finalized {
         add_continued_fast_forwards(history, &divergence.mainline_children, &mut landings)?;
+    }
+    if run.is_finalized_at_0_7 && divergence.commits[0].branch == branch {
+        add_named_landings(history, divergence, &mut landings)?;
     }
     if landings.is_empty() {
         return Ok(());
@@ -86,4 +90,69 @@ fn add_continued_fast_forwards(
         }
     }
     Ok(())
+}
+
+/// Appends the earlier landings of the tree that made the source, newest first. Each of its commits names the last one.
+fn add_named_landings(
+    history: &History,
+    divergence: &Divergence,
+    landings: &mut Vec<Id>,
+) -> Result<(), LandingError> {
+    let listed_ids = HashSet::from_iter(landings.iter().copied());
+    let mut seen_ids = HashSet::default();
+    for &id in [&divergence.commits[0].id]
+        .into_iter()
+        .chain(&divergence.mainline_children)
+    {
+        let mut commit = history.read_manifest(id)?;
+        while let Some(landing_id) = find_continued_landing(history, &commit)?
+            && seen_ids.insert(landing_id)
+        {
+            // A client writes that id, and a restore may have lost the landing.
+            let landing = match history.read_manifest(landing_id) {
+                Err(HistoryError::NotVisible(_)) => break,
+                result => result?,
+            };
+            let header = landing.header();
+            // A root has no landing to revert.
+            let Some(&last_parent) = header
+                .parents
+                .last()
+                .filter(|_| header.branch == commit.header().branch)
+            else {
+                break;
+            };
+            if !listed_ids.contains(&landing_id) {
+                landings.push(landing_id);
+            }
+            commit = match header.get_landing_term() {
+                Some(_) => history.read_manifest(last_parent)?,
+                None => landing,
+            };
+        }
+    }
+    Ok(())
+}
+
+/// Returns the landing that `commit` names. A clean merge is the same on every leaf, so it stands for its only parent that is no landing.
+fn find_continued_landing(
+    history: &History,
+    commit: &Manifest,
+) -> Result<Option<Id>, HistoryError> {
+    let header = commit.header();
+    let landing_id = header.get_continued_landing();
+    let (None, &[first_id, second_id]) = (landing_id, &header.parents[..]) else {
+        return Ok(landing_id);
+    };
+    let [first, second] = [
+        history.read_manifest(first_id)?,
+        history.read_manifest(second_id)?,
+    ];
+    Ok(
+        match [&first, &second].map(|parent| parent.header().get_landing_term().is_some()) {
+            [false, true] => first.header().get_continued_landing(),
+            [true, false] => second.header().get_continued_landing(),
+            _ => None,
+        },
+    )
 }

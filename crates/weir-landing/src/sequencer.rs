@@ -92,6 +92,7 @@ impl Sequencer {
             ledgers,
             is_idle,
             is_finalized,
+            is_finalized_at_0_7: self.membership.is_finalized(),
         };
         for task in tasks {
             if self.needs_stored_tip() && !run.batch.steps.is_empty() {
@@ -366,9 +367,12 @@ impl Sequencer {
                 .map(Arc::from);
             landing.refuse_confined_pusher(&self.membership)?;
         }
+        let source_branch = self.context.read_info(landing.source)?.branch;
         let source_state = SourceState {
             id: landing.source,
-            branch: self.context.read_info(landing.source)?.branch,
+            may_close: !run.is_finalized_at_0_7
+                || landing.authorize(Action::Close(&source_branch)).is_ok(),
+            branch: source_branch,
             has_child: !self.context.store.is_head(landing.source)?,
         };
         let mut progress = match self.state {

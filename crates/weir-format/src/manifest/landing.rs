@@ -16,6 +16,8 @@ const NUMBER_EXTENSION: &str = "landing-number";
 const LANDED_EXTENSION: &str = "landed";
 /// Holds one byte, 1 or 0, which overrides the default of [`ManifestHeader::is_continuation_of`].
 const CONTINUES_EXTENSION: &str = "continues";
+/// Holds the id of [`ManifestHeader::get_continued_landing`].
+const CONTINUED_LANDING_EXTENSION: &str = "continued-landing";
 /// How far a leader's clock, which it reads once a second in whole seconds, may be behind the true time. A landing takes
 /// the time of a parent that is ahead of that clock by less.
 pub const LANDING_CLOCK_RESOLUTION_MICROSECONDS: i64 = 2_000_000;
@@ -138,6 +140,20 @@ impl ManifestHeader {
         if self.is_continuation_of(parent) == default {
             self.extensions.remove(CONTINUES_EXTENSION);
         }
+    }
+
+    /// Returns the latest landing of earlier work of the tree that made this commit, if the commit builds on that.
+    pub fn get_continued_landing(&self) -> Option<Id> {
+        let value = self.extensions.get(CONTINUED_LANDING_EXTENSION)?;
+        Some(Id(value[..].try_into().ok()?))
+    }
+
+    /// Records the result of [`Self::get_continued_landing`].
+    pub fn set_continued_landing(&mut self, landing_id: Id) {
+        self.extensions.insert(
+            CONTINUED_LANDING_EXTENSION.to_owned(),
+            landing_id.0.to_vec(),
+        );
     }
 
     /// Marks a closing manifest as that of a landed source.

@@ -41,6 +41,7 @@ impl Queue {
             let former_tip = source_record.and_then(|record| record.former_tip.as_deref());
             // A former tip may have first landed while its branch was protected.
             let stays_open = source.branch == self.branch
+                || !source.may_close
                 || *already_landed && former_tip == Some(&source.id)
                 || source_record.is_some_and(BranchRecord::is_protected);
             // Until a source with a child is closed, its branch's name may mean that child although it is abandoned.

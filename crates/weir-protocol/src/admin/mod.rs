@@ -258,6 +258,12 @@ impl Membership {
         name.contains(ISSUER_SEPARATOR) || self.confined_names.contains(name)
     }
 
+    /// Whether any token, valid or not, has limits or can issue tokens.
+    pub fn has_had_confined_token(&self) -> bool {
+        !self.confined_names.is_empty()
+            || self.tokens.values().any(|token| token.issuer_key.is_some())
+    }
+
     /// Returns the token whose secret is `secret`, if it is valid at `unix_time` seconds.
     pub fn authenticate_token(
         &self,

@@ -1,5 +1,6 @@
 //! Tokens that are limited to branches and paths, their issuers, and the audit log.
 
+mod dropped_work;
 mod escapes;
 mod interfaces;
 mod issuers;

@@ -1,0 +1,13 @@
+# After a restore, a confined token's refused commit became the tip
+
+**Found by** a tester (a model).
+
+**How it showed.** The hubs refused a `--path docs` token's change of other files, lost it in a restore, and got it back from a full leaf. `branch protect` then made it the first tip.
+
+**Cause.** A manifest that another leaf supplies has no pusher, and the leader took that for an unconfined token.
+
+**Fix.** Once the cluster has had a confined token or an issuer, such a commit counts as confined: it is no first tip, and the leader does not land it by itself. It applies after finalization at 0.7.0.
+
+**Cost.** In such a cluster, unconfined tokens' commits that return in this way stay forks too, until someone runs `weir land`. A backup from before the first confined token restores a cluster that has never had one, so the operator must create the tokens again before protecting branches.
+
+**Test.** `commit_that_has_lost_its_pusher_in_a_restore_does_not_enter_a_branch`.
