@@ -31,6 +31,8 @@ pub struct TreeContext<'a> {
     pub is_protected: &'a (dyn Fn(&str) -> bool + Sync),
     /// Returns whether this tree made the checked-out commit, whose id it gets.
     pub is_own_commit: &'a (dyn Fn(Id) -> bool + Sync),
+    /// Returns the tree's own landing that a new child of this commit continues.
+    pub find_continued_landing: &'a (dyn Fn(&weir_format::Manifest) -> Option<Id> + Sync),
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
     /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
@@ -63,6 +65,7 @@ impl<'a> TreeContext<'a> {
             git: None,
             is_protected: &|_| false,
             is_own_commit: &|_| false,
+            find_continued_landing: &|_| None,
             progress: None,
             warnings: None,
             written_files: None,
@@ -88,13 +91,19 @@ impl<'a> TreeContext<'a> {
             .is_some_and(|git| git.hidden_paths.contains_key(path))
     }
 
-    /// Records in a new commit on a protected branch whether it continues its parent, which the leader cannot tell if that is a tip.
+    /// Records in a new commit on a protected branch which work it continues, which the leader cannot tell if its parent is a tip.
     pub(crate) fn mark_continuation(&self, header: &mut ManifestHeader) -> Result<()> {
-        if let [parent_id] = header.parents[..]
-            && (self.is_protected)(&header.branch)
-        {
+        if !(self.is_protected)(&header.branch) {
+            return Ok(());
+        }
+        for parent_id in header.parents.clone() {
             let parent = self.history.read_manifest(parent_id)?;
             header.set_continuation(parent.header(), (self.is_own_commit)(parent_id));
+            if parent.header().branch == header.branch
+                && let Some(landing_id) = (self.find_continued_landing)(&parent)
+            {
+                header.set_continued_landing(landing_id);
+            }
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 use std::fs;
 use std::io;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use weir_format::{Id, Manifest, Record};
@@ -25,6 +25,15 @@ static PROCESS_KEY: LazyLock<String> = LazyLock::new(|| {
     let time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
     time.as_nanos().to_string()
 });
+
+/// Atomically makes `path` a symlink to `target`.
+pub(crate) fn replace_symlink(path: &Path, target: &str) -> ApiResult<()> {
+    let new_path = path.with_extension("new");
+    allow_absence(fs::remove_file(&new_path))
+        .and_then(|_| symlink(target, &new_path))
+        .and_then(|()| fs::rename(&new_path, path))
+        .with_path(path)
+}
 
 /// The marker of a session's tree. As a sink, it marks each manifest before it passes it to the session's.
 pub(crate) struct CommitMarker<'a>(pub &'a Session<'a>);
@@ -58,12 +67,7 @@ impl CommitMarker<'_> {
             [parent] if self.is_own_commit(parent) => format!("{}:{parent}", manifest.id()),
             _ => manifest.id().to_string(),
         };
-        let path = self.get_path().with_file_name(OWN_COMMITS_FILE);
-        let new_path = path.with_extension("new");
-        allow_absence(fs::remove_file(&new_path))
-            .and_then(|_| symlink(target, &new_path))
-            .and_then(|()| fs::rename(&new_path, &path))
-            .with_path(&path)
+        replace_symlink(&self.get_path().with_file_name(OWN_COMMITS_FILE), &target)
     }
 
     fn write_marker(&self, manifest: &Manifest) -> ApiResult<()> {

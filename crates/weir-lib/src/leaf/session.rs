@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::progress::Progress;
 use crate::records::to_microseconds;
 use crate::text::format_count;
+use crate::tree_state::own_landing::OwnLanding;
 use crate::worktree_errors::{FOREIGN_MOUNT_HINT, format_warnings};
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath, Queries, Timings};
 
@@ -136,8 +137,11 @@ impl<'a> Session<'a> {
         let sink = CommitMarker(self);
         let is_protected = |branch: &str| self.leaf.queries.is_protected(branch).unwrap_or(false);
         let is_own_commit = |id| sink.is_own_commit(id);
+        let find_continued_landing =
+            |parent: &weir_format::Manifest| OwnLanding(self).find_continued_landing(parent);
         let tree_context = weir_worktree::TreeContext {
             is_protected: &is_protected,
+            find_continued_landing: &find_continued_landing,
             is_own_commit: &is_own_commit,
             caller: Some(&context.environment.tree_caller),
             warnings: Some(&record_warning),

@@ -5,21 +5,23 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, ManifestHeader};
 use weir_history::RecordSink;
-use weir_protocol::{LandingKind, LandingOutcome, LandingRequest, RefusalReason};
+use weir_protocol::{LandingOutcome, RefusalReason};
 use weir_sync::is_landing_head;
 
 use super::branch::refresh_branch;
+use super::cancellation::{cancel_fork, find_pending_closing, record_cancellation};
 use super::continuation::run_resumably;
 use super::land::build_refusal_error;
 use super::outcome::{CommitOutcome, CommitResult};
 use super::{Access, Operation};
 use crate::context::Context;
+use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::history::published_heads::list_published_heads;
 use crate::history::revision::{CURRENT_REVISION, wait_for_revision};
-use crate::leaf::{Session, WithoutMajority};
+use crate::leaf::Session;
 use crate::tree_state::record::OperationRecord;
 use crate::tree_state::saved::Durability;
-use crate::{ApiError, ApiResult, ErrorCode, Revision};
+use crate::{ApiError, ApiResult, ErrorCode, HubClient, LandingStatus, Revision};
 
 /// Retires a head. Closing a head again returns the manifest that closed it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,9 +69,14 @@ impl Operation for CloseRequest {
         if self.revision == CURRENT_REVISION {
             require_own_commit(revision.id, session, context)?;
         }
-        let (head_id, start_time) = (revision.id, Instant::now());
+        let start_time = Instant::now();
         let id = record.run_attempt(&[revision.id], session, context, |attempt| {
             close_head(revision, attempt.time_microseconds, session, context)
+        })?;
+        let cancellation = record_cancellation(id, session, context).map_err(|error| {
+            error
+                .with_context(format!("{id:.12} is committed"))
+                .with_detail("id", id)
         })?;
         let commit = CommitOutcome {
             id,
@@ -82,8 +89,8 @@ impl Operation for CloseRequest {
         run_resumably(session, context, move |session, context| {
             let commit = commit.finish(session, context)?;
             let mut cancelled = None;
-            if push && session.leaf.is_protected(&commit.branch, context)? {
-                cancelled = cancel_fork(head_id, &commit, session, context)?;
+            if push && let Some(cancellation) = &cancellation {
+                cancelled = cancel_fork(cancellation, session, context)?;
             }
             Ok(CloseResult { commit, cancelled })
         })
@@ -103,49 +110,6 @@ pub fn is_cancelled(outcome: LandingOutcome) -> ApiResult<bool> {
             ErrorCode::Incompatible,
             "the leader answered a cancellation with a conflict",
         )),
-    }
-}
-
-/// Has the leader order the cancellation of `fork`, which `closing` closes. Returns `None` until the cluster is finalized.
-fn cancel_fork(
-    fork: Id,
-    closing: &CommitResult,
-    session: &Session,
-    context: &Context,
-) -> ApiResult<Option<bool>> {
-    let request = LandingRequest {
-        source: closing.id,
-        branch: closing.branch.clone(),
-        message: None,
-        limits: Default::default(),
-        requested_by: None,
-        kind: LandingKind::Cancellation,
-    };
-    match session
-        .leaf
-        .land(request, WithoutMajority::Fail, context)
-        .and_then(is_cancelled)
-    {
-        Ok(cancelled) => Ok(Some(cancelled)),
-        Err(error) if error.code == ErrorCode::Incompatible => {
-            context.report_notice("a landing that was requested earlier may still take the closed commit: cancellations need `weir cluster finalize`");
-            Ok(None)
-        }
-        Err(error) => {
-            let message = format!(
-                "the closing manifest {:.12} is pushed, but no majority of the hubs has confirmed the cancellation: {error}",
-                closing.id
-            );
-            let code = if error.retryable {
-                ErrorCode::OutcomeUnknown
-            } else {
-                error.code
-            };
-            Err(ApiError::new(code, message)
-                .with_hint(format!("run `weir close {fork:.12} --push` again"))
-                .with_detail("id", closing.id)
-                .with_detail("cancelled", None::<bool>))
-        }
     }
 }
 
@@ -245,10 +209,19 @@ fn close_head(
         let message = format!("{branch} has {head_count} open heads");
         return Err(ApiError::new(ErrorCode::AmbiguousRevision, message).with_hint(hint));
     }
+    // A scoped leaf follows no closed head, so its new store lacks the result of an earlier attempt.
+    if queries.store().is_scoped()
+        && let Some(id) = find_pending_closing(revision.id, session)?
+        && let Err(error) = session.leaf.wait_until_visible(id, context)
+        && error.code != ErrorCode::NotFound
+    {
+        return Err(error);
+    }
     match find_closing_manifest(revision.id, session)? {
         Some(id) => Ok(id),
         None if queries.store().is_head(revision.id)?
-            || list_published_heads(&branch, session, context)?.contains(&revision.id) =>
+            || list_published_heads(&branch, session, context)?.contains(&revision.id)
+            || is_closed_elsewhere(revision.id, &branch, session, context)? =>
         {
             session.authorize_close(&branch)?;
             session.update_saved_state(Durability::Unsynced, |state| {
@@ -264,6 +237,21 @@ fn close_head(
             Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(hint))
         }
     }
+}
+
+/// Returns whether a hub says that the fork `id` is closed, whose closing manifest a scoped leaf does not follow. A second
+/// one changes nothing, and lets this leaf request the cancellation.
+fn is_closed_elsewhere(
+    id: Id,
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    if !session.leaf.queries.store().is_scoped() || !session.leaf.is_protected(branch, context)? {
+        return Ok(false);
+    }
+    let query = |hub: &HubClient| hub.get_landing_status(id, branch);
+    Ok(ask_hubs(session, context, HUB_TIMEOUT, query)? == LandingStatus::Closed)
 }
 
 fn write_closing_manifest(

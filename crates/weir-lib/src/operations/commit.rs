@@ -134,7 +134,10 @@ impl Operation for CommitRequest {
             land: self.land,
             into: self.into.as_deref(),
         };
-        if let Some(result) = delivery.resume_landing(record, identity, session, context)? {
+        // Without changes, a new command would have nothing to commit.
+        if let Some(result) =
+            delivery.resume_landing(record, |_, _| Ok(true), identity, session, context)?
+        {
             return Ok(result);
         }
         if !self.push && !self.land {

@@ -10,7 +10,7 @@ use super::land::{LandRequest, LandingTask};
 use super::outcome::{CommitOutcome, CommitResult};
 use super::push::{LandingRecord, LandingReport};
 use super::{DEFAULT_BRANCH, build_usage_error};
-use crate::tree_state::record::OperationRecord;
+use crate::tree_state::record::{Attempt, OperationRecord};
 use crate::tree_state::repeat::load_outcome;
 use crate::{ApiError, ApiResult, Context, Session};
 
@@ -35,10 +35,12 @@ impl Delivery<'_> {
     }
 
     /// Checks the parameters. Returns the result, if an earlier attempt has committed, and the tree has since moved to a
-    /// commit in the target and has no changes. The command's own revisions may mean other commits by then.
+    /// commit in the target and has no changes. At that attempt's landing, the command's own revisions may mean other
+    /// commits. Anywhere else `is_repeat` decides, which gets the attempt, its commit and the checked-out one.
     pub(super) fn resume_landing<T: 'static>(
         self,
         record: &OperationRecord,
+        is_repeat: impl FnOnce(&Attempt, [Id; 2]) -> ApiResult<bool>,
         build_output: fn(CommitResult) -> T,
         session: &Session,
         context: &Context,
@@ -77,6 +79,13 @@ impl Delivery<'_> {
             || !attempt.target_ids.is_empty() && !is_in_protected_branch(id, branch, session, context)?
             || !is_in_protected_branch(current_id, branch, session, context)?
         {
+            return Ok(None);
+        }
+        let current = session.leaf.queries.history().read_manifest(current_id)?;
+        let is_at_landing = attempt.checkout_id == Some(current_id)
+            || current.header().get_landing_term().is_some()
+                && current.header().parents.last() == Some(&id);
+        if !is_at_landing && !is_repeat(&attempt, [id, current_id])? {
             return Ok(None);
         }
         context.report_notice("an interrupted run of this command has made its commit already");

@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use weir_format::escape_path;
+use weir_sync::select_landed_manifests;
 
 use super::branch::{refresh_branch, refresh_tips};
-use super::{Access, Operation};
+use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
+use crate::tree_state::unlanded::build_hub_context;
 use crate::{ApiResult, Context, HeadsPage, HeadsQuery, LocalPath, PageRequest, Queries, Session};
 
 /// Lists one page of the heads.
@@ -80,10 +82,52 @@ impl HeadsRequest {
             }
             match &self.branch {
                 Some(branch) => refresh_branch(branch, session, context)?,
+                None if session.leaf.queries.store().is_scoped() => {
+                    return list_scoped_heads(query, page, session, context);
+                }
                 None => refresh_tips(session, context)?,
             }
         }
         let queries = session.open_queries(self.hub.as_deref(), context)?;
         queries.list_heads(query, page)
     }
+}
+
+/// Lists the heads of a scoped leaf, which learns only from a pull what has become of those outside its scope.
+fn list_scoped_heads(
+    query: &HeadsQuery,
+    page: &PageRequest,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<HeadsPage> {
+    let (leaf, queries) = (session.leaf, &session.leaf.queries);
+    refresh_tips(session, context)?;
+    let patterns = leaf.node.get_status()?.scope.unwrap_or_default().branches;
+    let mut heads = queries.list_heads(query, page)?;
+    if patterns.iter().any(|pattern| pattern == "*") {
+        return Ok(heads);
+    }
+    if page.cursor.is_none() {
+        context.report_notice(
+            "this leaf has only the heads of its scope, and those that it has made or fetched; `--long` asks a hub for all",
+        );
+    }
+    let mut unfollowed_heads = Vec::new();
+    for head in heads.leaves.iter().filter(|head| !head.closed) {
+        if !leaf.is_followed(&head.branch)? && !queries.is_protected(&head.branch)? {
+            unfollowed_heads.extend(queries.store().get_manifest_info(head.id)?);
+        }
+    }
+    if unfollowed_heads.is_empty() {
+        return Ok(heads);
+    }
+    if leaf.pull(&build_hub_context(context), || Ok(())).is_ok() {
+        return queries.list_heads(query, page);
+    }
+    if let Some(tip) = queries.find_tip(DEFAULT_BRANCH)?.filter(|_| query.open) {
+        let manifests = Vec::from_iter(&unfollowed_heads);
+        let landed_ids = select_landed_manifests(queries.store(), tip, &manifests)?;
+        heads.leaves.retain(|head| !landed_ids.contains(&head.id));
+    }
+    Ok(heads)
 }

@@ -7,10 +7,11 @@ use weir_format::Id;
 use weir_protocol::{
     BranchRecord, BranchRequest, LandingKind, LandingOutcome, LandingRequest, RefusalReason,
 };
+use weir_store::HeadQuery;
 use weir_sync::{Request, is_abandoned};
 use weir_worktree::{CheckoutRequest, MergeCommit, MergeRequest, TreeState};
 
-use super::branch::{check_branch_name, is_in_protected_branch};
+use super::branch::{check_branch_name, is_ancestor, is_in_protected_branch};
 use super::continuation::run_resumably;
 use super::land_wait::{LandingWait, land_when_allowed};
 use super::merge::build_conflict_error;
@@ -20,6 +21,8 @@ use super::{Access, DEFAULT_BRANCH, Operation, check_message};
 use crate::history::fetch::merge_with_history;
 use crate::history::revision::require_current_id;
 use crate::leaf::{TreeAccess, WithoutMajority};
+use crate::text::escape_text;
+use crate::tree_state::own_landing::OwnLanding;
 use crate::tree_state::record::OperationRecord;
 use crate::tree_state::saved::{Durability, FirstLanding, LandingMessage};
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
@@ -93,6 +96,11 @@ impl Operation for LandRequest {
         };
         OperationRecord::record_later_commit(None, session.tree_root)?;
         let mut task = LandingTask::new(self.clone(), source, state, start_time);
+        if self.wait {
+            let record = OperationRecord::locate(self, session.tree_root, context);
+            let wait = LandingWait::start(source, self.get_target(), record, session, context)?;
+            task.wait = Some(wait);
+        }
         run_resumably(session, context, move |session, context| {
             let result = task.land_source(session, context);
             // The hubs have refused the source, so no later `land` may take it for its own.
@@ -234,14 +242,20 @@ impl LandingTask {
             .header()
             .branch
             .clone();
-        let was_abandoned =
-            source_branch != branch && is_abandoned(queries.store(), source, None).unwrap_or(false);
-        let result = if self.options.wait {
-            let wait = self.wait.get_or_insert_with(|| LandingWait::start(context));
+        let was_abandoned = source_branch != branch && is_closed(source, session);
+        let result = if let Some(wait) = &mut self.wait {
             land_when_allowed(&mut self.request, wait, &state.branch, session, context)?
         } else {
             land_or_merge(&mut self.request, &state.branch, session, context)?
         };
+        let has_waited = self.wait.as_ref().is_some_and(LandingWait::has_waited);
+        // Until the source's closing manifest arrives, the name of its branch means an abandoned commit. After a refusal,
+        // the next command must know that the source is closed.
+        if (was_abandoned || has_waited || result.is_err())
+            && let Err(error) = fetch_source_branch(source, session, context)
+        {
+            tracing::debug!(%error, "the pull after a landing failed");
+        }
         let landing = result.map_err(|outcome| match outcome {
             LandingOutcome::Refused { reason, message } => build_refusal_error(reason, message),
             outcome => unreachable!("only a refusal is unneeded, not {outcome:?}"),
@@ -250,21 +264,12 @@ impl LandingTask {
         if landing.already_landed {
             OperationRecord::locate(&self.options, session.tree_root, context).sync_directory()?;
         }
-        // Until the source's closing manifest arrives, the name of its branch means the abandoned commit.
-        if was_abandoned {
-            // A scoped leaf's pull brings no closed head.
-            let result = if queries.store().is_scoped() {
-                session.leaf.fetch_branch(&source_branch, context)
-            } else {
-                session.leaf.pull(context, || Ok(()))
-            };
-            if let Err(error) = result {
-                tracing::debug!(%error, "the pull after a landing failed");
-            }
+        if has_waited && let Err(error) = report_later_commits(source, branch, session, context) {
+            tracing::debug!(%error, "cannot list the commits after a landed source");
         }
         let landing_time = Instant::now();
         let changed_file_count = self
-            .check_out_landing(&landing, branch, state, session, context)
+            .check_out_landing(source, &landing, branch, state, session, context)
             .map_err(|error| {
                 error
                     .with_context(format!(
@@ -298,6 +303,7 @@ impl LandingTask {
     /// Returns how many files were written or deleted. It leaves the tree alone if another command has moved it from `start`.
     fn check_out_landing(
         &self,
+        first_source: Id,
         landing: &Landing,
         branch: &str,
         start: &TreeState,
@@ -316,6 +322,10 @@ impl LandingTask {
         };
         leaf.wait_until_visible(id, context)?;
         session.require_no_private_changes(context)?;
+        if id != landing.id || first_source != landing.source {
+            OperationRecord::record_checkout(first_source, id, session.tree_root)?;
+        }
+        OwnLanding(session).record_checkout(landing.source, id)?;
         let request = CheckoutRequest {
             id,
             branch: Some(branch),
@@ -376,7 +386,7 @@ pub(super) fn land_or_merge(
                 stored_by,
             } => {
                 context.get_caller().announce_commit(id);
-                record_landing(request.source, &request.branch, session).map_err(|error| {
+                record_landing(request, id, already_landed, session).map_err(|error| {
                     error
                         .with_context(format!("landed as {id}"))
                         .with_detail("id", id)
@@ -445,8 +455,67 @@ pub(super) fn land_or_merge(
     }
 }
 
-/// Forgets what the working tree remembered about `source`, which has landed on `branch`.
-fn record_landing(source: Id, branch: &str, session: &Session) -> ApiResult<()> {
+/// Returns whether the leaf knows that `source` has been closed without landing.
+pub(super) fn is_closed(source: Id, session: &Session) -> bool {
+    is_abandoned(session.leaf.queries.store(), source, None).unwrap_or(false)
+}
+
+/// Fetches the heads of the branch of `source`, open and closed.
+pub(super) fn fetch_source_branch(
+    source: Id,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let leaf = session.leaf;
+    // A scoped leaf's pull brings no closed head.
+    if leaf.queries.store().is_scoped() {
+        let manifest = leaf.queries.history().read_manifest(source)?;
+        leaf.fetch_branch(&manifest.header().branch, context)
+    } else {
+        leaf.pull(context, || Ok(()))
+    }
+}
+
+/// Names each open head that continues `source` on its branch, and that has not landed on `target` with it.
+fn report_later_commits(
+    source: Id,
+    target: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let queries = &session.leaf.queries;
+    let manifest = queries.history().read_manifest(source)?;
+    let branch = &manifest.header().branch;
+    let query = HeadQuery {
+        branch: Some(branch),
+        open_only: true,
+        after: None,
+    };
+    for head in queries.store().list_heads(query, usize::MAX)? {
+        if head.id != source
+            && is_ancestor(source, head.id, session, context)?
+            // On the target itself, every later tip and most forks descend from the source.
+            && (branch != target || queries.history().read_manifest(head.id)?.header().parents == [source])
+            && !is_in_protected_branch(head.id, target, session, context)?
+        {
+            context.report_notice(&escape_text(&format!(
+                "{branch} has the later commit {0:.12}, which has not landed; to land it, run `weir checkout {0:.12}` and `weir land --into {target}`",
+                head.id
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Updates what the working tree remembers about the source of `request`, which has landed as `landing_id`.
+fn record_landing(
+    request: &LandingRequest,
+    landing_id: Id,
+    already_landed: bool,
+    session: &Session,
+) -> ApiResult<()> {
+    let (source, branch) = (request.source, &request.branch);
+    OwnLanding(session).record_landing(source, branch, landing_id, already_landed)?;
     session.update_saved_state(Durability::Unsynced, |state| {
         state.remove_landed_commits(source, branch, session)?;
         state.release_branch_name(source, session)

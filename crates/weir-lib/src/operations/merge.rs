@@ -18,8 +18,10 @@ use crate::history::head_selection::select_heads;
 use crate::history::revision::wait_for_revision;
 use crate::leaf::Session;
 use crate::text::format_count;
-use crate::tree_state::record::OperationRecord;
-use crate::tree_state::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
+use crate::tree_state::record::{Attempt, OperationRecord};
+use crate::tree_state::repeat::{
+    Repeat, ResolvedCommand, classify_repeat, is_repeat_of_landed_attempt, load_outcome,
+};
 use crate::{ApiError, ApiResult, ErrorCode};
 
 /// The most conflicts in the error's message. Its `conflicts` field has all of them.
@@ -116,23 +118,34 @@ impl Operation for MergeRequest {
             commit,
             already_merged: false,
         };
-        if let Some(result) = delivery.resume_landing(record, build_output, session, context)? {
+        let resolve_revisions = || -> ApiResult<Vec<Id>> {
+            let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
+            self.revisions.iter().map(resolve).collect()
+        };
+        let is_repeat = |attempt: &Attempt, ids| {
+            let command = ResolvedCommand {
+                named_ids: &resolve_revisions()?,
+                is_merge: true,
+                push: self.push,
+                land: self.land,
+            };
+            is_repeat_of_landed_attempt(record, attempt, ids, command, session, context)
+        };
+        if let Some(result) =
+            delivery.resume_landing(record, is_repeat, build_output, session, context)?
+        {
             return Ok(result);
         }
         delivery.check_target(None, session, context)?;
         if let Some(outcome) = find_pending_outcome(record, true, session, context)? {
             return self.build_result(outcome, None, &[], Instant::now(), session, context);
         }
-        let resolve = |text: &String| Ok(wait_for_revision(text, session, context)?.id);
-        let mut others = self
-            .revisions
-            .iter()
-            .map(resolve)
-            .collect::<ApiResult<Vec<Id>>>()?;
+        let mut others = resolve_revisions()?;
         let command = ResolvedCommand {
             named_ids: &others,
             is_merge: true,
             push: self.push,
+            land: self.land,
         };
         let earlier_targets = match classify_repeat(record, command, session, context)? {
             Repeat::New => None,

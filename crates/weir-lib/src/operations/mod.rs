@@ -3,6 +3,7 @@
 pub mod blame;
 pub mod blob;
 pub mod branch;
+mod cancellation;
 pub mod cat;
 pub mod check;
 pub mod checkout;

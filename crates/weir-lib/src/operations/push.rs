@@ -5,6 +5,7 @@ use weir_format::{Id, escape_path};
 use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 
 use super::branch::has_name_collision;
+use super::cancellation::{cancel_forks, list_pending_cancellations};
 use super::continuation::run_resumably;
 use super::imported_tags::create_queued_tags;
 use super::worktree::read_token_file;
@@ -13,6 +14,7 @@ use crate::leaf::WithoutMajority;
 use crate::text::{escape_text, format_count};
 use crate::tree_state::landing_log::{log_landing, queue_lost_landings};
 use crate::tree_state::lost_commit::check_commit_is_stored;
+use crate::tree_state::own_landing::OwnLanding;
 use crate::tree_state::record::OperationRecord;
 use crate::tree_state::saved::{Durability, FirstLanding, LandingMessage};
 use crate::tree_state::unlanded::{
@@ -87,6 +89,7 @@ impl Operation for PushRequest {
     fn run(&self, session: &Session, context: &Context) -> ApiResult<PushResult> {
         self.assign_token(session.leaf, context)?;
         let records = OperationRecord::list_awaiting_push(session.tree_root)?;
+        let cancellations = list_pending_cancellations(session);
         let mut progress = PushProgress::default();
         run_resumably(session, context, move |session, context| {
             let was_dropped = push_dropped_commit(session, context)?;
@@ -96,6 +99,13 @@ impl Operation for PushRequest {
             if !was_dropped {
                 push_dropped_commit(session, context)?;
             }
+            let landings = result.landing.iter().flat_map(|report| &report.landings);
+            let landed = landings.filter(|landing| landing.landed == Some(true));
+            let landed_ids = Vec::from_iter(landed.map(|landing| landing.source));
+            OperationRecord::remove_attempts_of(&landed_ids, session.tree_root)?;
+            (cancellations.clone())
+                .and_then(|cancellations| cancel_forks(&cancellations, session, context))
+                .map_err(|error| error.with_detail("pushed", &result))?;
             for record in &records {
                 record.remove_attempt()?;
             }
@@ -300,6 +310,14 @@ pub(super) fn land_pushed_commit(
         && let Err(error) = log_landing(source, outcome, session)
     {
         tracing::warn!(%error, %source, "cannot log a landing");
+    }
+    if let Ok(LandingOutcome::Landed {
+        id, already_landed, ..
+    }) = result
+        && status != CommitStatus::Imported
+        && let Err(error) = OwnLanding(session).record_landing(source, &branch, id, already_landed)
+    {
+        tracing::warn!(%error, %source, "cannot record the tree's landing");
     }
     let record = LandingRecord::from_result(source, branch, result);
     if record.landed == Some(true) {

@@ -23,8 +23,10 @@ use crate::context::Context;
 use crate::history::fetch::{find_or_fetch_merge_bases, run_with_history};
 use crate::history::revision::wait_for_revision;
 use crate::leaf::Session;
-use crate::tree_state::record::OperationRecord;
-use crate::tree_state::repeat::{Repeat, ResolvedCommand, classify_repeat, load_outcome};
+use crate::tree_state::record::{Attempt, OperationRecord};
+use crate::tree_state::repeat::{
+    Repeat, ResolvedCommand, classify_repeat, is_repeat_of_landed_attempt, load_outcome,
+};
 use crate::tree_state::saved::{Durability, PickDescription};
 use crate::{ApiError, ApiResult, ErrorCode, LogQuery, PageRequest};
 
@@ -79,18 +81,33 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             land: self.land,
             into: self.into.as_deref(),
         };
-        if let Some(result) = delivery.resume_landing(record, identity, session, context)? {
+        let resolve_revisions = || {
+            let (mut named_ids, mut seen_ids) = (Vec::new(), HashSet::new());
+            for revision in &revisions {
+                let id = wait_for_revision(revision, session, context)?.id;
+                let id = find_named_commit(id, session, context)?;
+                named_ids.extend(seen_ids.insert(id).then_some(id));
+            }
+            ApiResult::Ok(named_ids)
+        };
+        let is_repeat = |attempt: &Attempt, ids| {
+            let command = ResolvedCommand {
+                named_ids: &resolve_revisions()?,
+                is_merge: false,
+                push: self.push,
+                land: self.land,
+            };
+            is_repeat_of_landed_attempt(record, attempt, ids, command, session, context)
+        };
+        if let Some(result) =
+            delivery.resume_landing(record, is_repeat, identity, session, context)?
+        {
             return Ok(result);
         }
         delivery.check_target(None, session, context)?;
 
         // This comes first, so that if `REV` already means an earlier attempt's commit, that attempt's record exists.
-        let (mut named_ids, mut seen_ids) = (Vec::new(), HashSet::new());
-        for revision in revisions {
-            let id = wait_for_revision(revision, session, context)?.id;
-            let id = find_named_commit(id, session, context)?;
-            named_ids.extend(seen_ids.insert(id).then_some(id));
-        }
+        let named_ids = resolve_revisions()?;
         let start_time = Instant::now();
         if let Some(outcome) = find_pending_outcome(record, false, session, context)?
             && !is_other_pick_pending(record, outcome.id, session)?
@@ -106,6 +123,7 @@ impl<const REVERTS: bool> Operation for PickRequest<REVERTS> {
             named_ids: &named_ids,
             is_merge: false,
             push: self.push,
+            land: self.land,
         };
         let target_ids = match classify_repeat(record, command, session, context)? {
             Repeat::New => named_ids,

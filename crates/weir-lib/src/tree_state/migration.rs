@@ -39,6 +39,7 @@ pub(super) fn read_separate_files(directory: &Path) -> ApiResult<SavedTreeState>
     let names = names.unwrap_or_default();
     let mut state = SavedTreeState {
         detached_positions: Vec::new(),
+        pending_cancellations: Vec::new(),
         commits: Vec::new(),
         git_statuses: Vec::new(),
         migrated_ids: BTreeSet::new(),

@@ -4,6 +4,7 @@ mod detachment;
 pub(crate) mod landing_log;
 pub(crate) mod lost_commit;
 pub(crate) mod migration;
+pub(crate) mod own_landing;
 pub(crate) mod record;
 pub(crate) mod repeat;
 pub(crate) mod saved;

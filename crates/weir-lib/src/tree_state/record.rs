@@ -60,6 +60,17 @@ pub(crate) struct Attempt {
     pub result_id: Option<Id>,
     /// Whether the tree has committed another manifest, or has run `land`, since `result_id`.
     pub has_later_commit: bool,
+    /// The later tip that it checked out in place of the landing of `result_id`.
+    pub checkout_id: Option<Id>,
+    /// What it may do, if it is a `land --wait` that has sent a request.
+    pub permissions: Option<LandingPermissions>,
+}
+
+/// What a `land --wait` may do beyond landing an open source on a protected branch. The command's start decides that.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct LandingPermissions {
+    pub may_land_closed_source: bool,
+    pub may_protect_branch: bool,
 }
 
 impl OperationRecord {
@@ -145,6 +156,48 @@ impl OperationRecord {
         Ok(())
     }
 
+    /// Notes in the record of the merge, revert or cherry-pick which committed `result_id` that it checks out `checkout_id`.
+    pub(crate) fn record_checkout(
+        result_id: Id,
+        checkout_id: Id,
+        tree_root: &Path,
+    ) -> ApiResult<()> {
+        for (record, attempt) in Self::list_attempts(tree_root)? {
+            if !attempt.target_ids.is_empty() && attempt.result_id == Some(result_id) {
+                record.write_attempt(&Attempt {
+                    checkout_id: Some(checkout_id),
+                    ..attempt
+                })?;
+                record.sync_directory()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the records of the attempts that committed one of `result_ids`.
+    pub(crate) fn remove_attempts_of(result_ids: &[Id], tree_root: &Path) -> ApiResult<()> {
+        for (record, attempt) in Self::list_attempts(tree_root)? {
+            if attempt.result_id.is_some_and(|id| result_ids.contains(&id)) {
+                record.remove_attempt()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds `permissions` to the attempt, durably, so that its retry has the same.
+    pub(crate) fn record_permissions(&self, permissions: LandingPermissions) -> ApiResult<()> {
+        match self.read_attempt()? {
+            Some(attempt) if attempt.permissions != Some(permissions) => {
+                self.write_attempt(&Attempt {
+                    permissions: Some(permissions),
+                    ..attempt
+                })?;
+                self.sync_directory()
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn list_attempts(tree_root: &Path) -> ApiResult<Vec<(Self, Attempt)>> {
         let directory = tree_root.join(LEAF_DIRECTORY);
         let mut attempts = Vec::new();
@@ -199,6 +252,8 @@ impl OperationRecord {
                     awaits_push: false,
                     result_id: None,
                     has_later_commit: false,
+                    checkout_id: None,
+                    permissions: None,
                 };
                 self.write_attempt(&attempt)?;
                 attempt
@@ -291,11 +346,17 @@ impl Attempt {
     }
 
     fn encode(&self) -> String {
-        let [start_id, result_id] = [self.start_id, self.result_id]
+        let [start_id, result_id, checkout_id] = [self.start_id, self.result_id, self.checkout_id]
             .map(|id| id.map(|id| id.to_string()).unwrap_or_default());
         let target_ids: Vec<_> = self.target_ids.iter().map(Id::to_string).collect();
+        let permissions = self.permissions.map_or(String::new(), |permissions| {
+            format!(
+                "{}:{}",
+                permissions.may_land_closed_source, permissions.may_protect_branch
+            )
+        });
         format!(
-            "{start_id}:{}:{}:{}:{result_id}:{}",
+            "{start_id}:{}:{}:{}:{result_id}:{}:{checkout_id}:{permissions}",
             target_ids.join(","),
             self.time_microseconds,
             self.awaits_push,
@@ -303,7 +364,7 @@ impl Attempt {
         )
     }
 
-    /// The record of an earlier version has no result.
+    /// The record of an earlier version lacks the last fields.
     fn decode(text: &str) -> Option<Self> {
         let mut fields = text.split(':');
         Some(Attempt {
@@ -313,6 +374,13 @@ impl Attempt {
             awaits_push: fields.next()?.parse().ok()?,
             result_id: fields.next().and_then(|field| field.parse().ok()),
             has_later_commit: fields.next() == Some("true"),
+            checkout_id: fields.next().and_then(|field| field.parse().ok()),
+            permissions: (fields.next().zip(fields.next())).map(|(first, second)| {
+                LandingPermissions {
+                    may_land_closed_source: first == "true",
+                    may_protect_branch: second == "true",
+                }
+            }),
         })
     }
 }
@@ -353,6 +421,8 @@ mod tests {
             awaits_push: true,
             result_id: None,
             has_later_commit: false,
+            checkout_id: None,
+            permissions: None,
         };
         let attempt = Attempt::decode(&format!(":{id}:7:true"));
         assert_eq!(attempt, Some(expected_attempt));

@@ -27,6 +27,7 @@ pub(crate) struct ResolvedCommand<'a> {
     pub named_ids: &'a [Id],
     pub is_merge: bool,
     pub push: bool,
+    pub land: bool,
 }
 
 /// Fails, and deletes the record, if the command may equally be a retry or a new one, and the two would differ.
@@ -68,12 +69,11 @@ pub(crate) fn classify_repeat(
             || header.parents.len() == 1
                 && header.author == context.environment.author
                 && header.time_microseconds > attempt.time_microseconds;
-        // After a later commit, a merge may be meant to take newer heads, and a revert or cherry-pick a newer commit.
-        let may_be_new = if command.is_merge {
-            has_committed_since || command.named_ids.is_empty()
-        } else {
-            has_committed_since && !has_same_targets
-        };
+        // A refused landing and a push that timed out have told the caller of the commit, which may have gone on since.
+        let may_have_moved_on = has_committed_since || command.land || attempt.awaits_push;
+        // A revision may then be meant in its new sense, and a merge may be meant to take newer heads.
+        let may_be_new = may_have_moved_on && !has_same_targets
+            || command.is_merge && (has_committed_since || command.named_ids.is_empty());
         if id == current_id || !may_be_new && is_result_in_use(id, command.push, session, context)?
         {
             if !command.is_merge && is_changed_since(&attempt, id, current_id, session, context)? {
@@ -89,6 +89,26 @@ pub(crate) fn classify_repeat(
     }
     record.remove_attempt()?;
     Err(build_ambiguity_error(&attempt, result_id))
+}
+
+/// Returns whether `command` would repeat `attempt`, whose commit `id` has landed in `current_id`. Fails, and deletes
+/// the record, if that may have undone a revert or cherry-pick.
+pub(crate) fn is_repeat_of_landed_attempt(
+    record: &OperationRecord,
+    attempt: &Attempt,
+    [id, current_id]: [Id; 2],
+    command: ResolvedCommand<'_>,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    if attempt.target_ids != command.named_ids {
+        return Ok(false);
+    }
+    if !command.is_merge && is_changed_since(attempt, id, current_id, session, context)? {
+        record.remove_attempt()?;
+        return Err(build_changed_result_error(id));
+    }
+    Ok(true)
 }
 
 /// Calls `send_request` with the commit that `revision` meant in the first attempt of a command that commits nothing.

@@ -43,6 +43,19 @@ pub(crate) struct SavedTreeState {
     pub verified_tips: Vec<[Id; 2]>,
     /// Where the tree has no branch. While it follows git from one such position to another, there are two.
     pub detached_positions: Vec<weir_gitdir::Position>,
+    /// The closes whose cancellations the leader has not confirmed, oldest first. The tree that `clone` made has those of
+    /// all trees without a token of their own.
+    pub pending_cancellations: Vec<PendingCancellation>,
+}
+
+/// The close of a head that is, or may be, a fork of a protected branch.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PendingCancellation {
+    pub branch: String,
+    pub fork_id: Id,
+    pub closing_id: Id,
+    /// Whether the leaf knew the branch to be protected.
+    pub is_protected: bool,
 }
 
 /// The author and the message of the commit that resolves the conflicts of a `cherry-pick` or a `revert`.

@@ -1,5 +1,12 @@
 //! What one landing consists of, which branch names select its target, and how it is cancelled.
 
+mod cancellations;
+mod own_landings;
+mod pushes;
+mod repeats;
+mod scoped_heads;
+mod waits;
+
 use crate::landing::{commit_task, list_main_files, start_repository};
 use crate::stalls::inject_fault;
 use crate::support::{Agent, Cluster, collect_field, get_string};

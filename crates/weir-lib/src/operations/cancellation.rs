@@ -1,0 +1,142 @@
+//! The cancellation of a closed fork, which `close --push` or a later `push` has the leader order.
+
+use std::path::PathBuf;
+
+use weir_format::Id;
+use weir_node::LEAF_DIRECTORY;
+use weir_protocol::{LandingKind, LandingRequest};
+
+use super::close::is_cancelled;
+use crate::leaf::{WithoutMajority, is_caused_by_exchange};
+use crate::tree_state::saved::{Durability, PendingCancellation, SavedTreeState};
+use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
+
+/// How many closes on branches that the leaf took for unprotected are kept, in case that was outdated.
+const MAX_PROVISIONAL_COUNT: usize = 32;
+
+/// Returns the `.weir` that all trees share whose `push` sends the session's writes.
+fn get_state_directory(session: &Session) -> PathBuf {
+    match session.leaf.is_sandboxed() {
+        true => session.tree_root.join(LEAF_DIRECTORY),
+        false => session.leaf.directory.clone(),
+    }
+}
+
+/// Returns the closes that a `push` in the session's tree must complete.
+pub(super) fn list_pending_cancellations(session: &Session) -> ApiResult<Vec<PendingCancellation>> {
+    Ok(SavedTreeState::load(&get_state_directory(session))?.pending_cancellations)
+}
+
+/// Returns the manifest that has closed `fork_id`, if its cancellation is pending.
+pub(super) fn find_pending_closing(fork_id: Id, session: &Session) -> ApiResult<Option<Id>> {
+    let mut cancellations = list_pending_cancellations(session)?.into_iter();
+    let cancellation = cancellations.find(|cancellation| cancellation.fork_id == fork_id);
+    Ok(cancellation.map(|cancellation| cancellation.closing_id))
+}
+
+/// Records the visible manifest `closing_id` for the next `push`. Returns `None` if it closes no commit.
+pub(super) fn record_cancellation(
+    closing_id: Id,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<PendingCancellation>> {
+    let manifest = session.leaf.queries.history().read_manifest(closing_id)?;
+    let header = manifest.header();
+    let Some(&fork_id) = header.parents.first() else {
+        return Ok(None);
+    };
+    let cancellation = PendingCancellation {
+        branch: header.branch.clone(),
+        fork_id,
+        closing_id,
+        is_protected: session.leaf.is_protected(&header.branch, context)?,
+    };
+    let durability = match cancellation.is_protected {
+        true => Durability::Synced,
+        false => Durability::Unsynced,
+    };
+    SavedTreeState::update(&get_state_directory(session), durability, |state| {
+        let pending = &mut state.pending_cancellations;
+        pending.retain(|other| other.fork_id != fork_id);
+        pending.push(cancellation.clone());
+        let provisional_count = pending.iter().filter(|other| !other.is_protected).count();
+        if provisional_count > MAX_PROVISIONAL_COUNT {
+            pending.extract_if(.., |other| !other.is_protected).next();
+        }
+        Ok(())
+    })?;
+    Ok(Some(cancellation))
+}
+
+/// Completes each of `cancellations` that is still pending, after a push.
+pub(super) fn cancel_forks(
+    cancellations: &[PendingCancellation],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    for cancellation in cancellations {
+        if find_pending_closing(cancellation.fork_id, session)?.is_some()
+            && cancel_fork(cancellation, session, context)? == Some(false)
+        {
+            context.report_notice(&format!(
+                "{:.12} is closed, but it had already landed",
+                cancellation.fork_id
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Has the leader order `cancellation`, whose closing manifest is pushed, and returns false if the fork has landed.
+/// Returns `None` if the branch is not protected, or the cluster not finalized. It stays pending only after a retryable error.
+pub(super) fn cancel_fork(
+    cancellation: &PendingCancellation,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<Option<bool>> {
+    let (fork_id, closing_id) = (cancellation.fork_id, cancellation.closing_id);
+    let mut result = Ok(None);
+    if session.leaf.is_protected(&cancellation.branch, context)? {
+        let request = LandingRequest {
+            source: closing_id,
+            branch: cancellation.branch.clone(),
+            message: None,
+            limits: Default::default(),
+            requested_by: None,
+            kind: LandingKind::Cancellation,
+        };
+        result = match session.leaf.land(request, WithoutMajority::Fail, context) {
+            Err(error) if is_caused_by_exchange(&error) => return Err(error),
+            result => result.and_then(is_cancelled).map(Some),
+        };
+    }
+    let is_pending = |error: &ApiError| error.retryable || error.code == ErrorCode::Unauthenticated;
+    if !result.as_ref().is_err_and(is_pending) {
+        SavedTreeState::update(
+            &get_state_directory(session),
+            Durability::Unsynced,
+            |state| {
+                (state.pending_cancellations).retain(|other| other.closing_id != closing_id);
+                Ok(())
+            },
+        )?;
+    }
+    result.or_else(|error| {
+        if error.code == ErrorCode::Incompatible {
+            context.report_notice("a landing that was requested earlier may still take the closed commit: cancellations need `weir cluster finalize`");
+            return Ok(None);
+        }
+        let message = format!(
+            "the closing manifest {closing_id:.12} is pushed, but no majority of the hubs has confirmed the cancellation: {error}"
+        );
+        let code = if error.retryable {
+            ErrorCode::OutcomeUnknown
+        } else {
+            error.code
+        };
+        Err(ApiError::new(code, message)
+            .with_hint(format!("run `weir close {fork_id:.12} --push` again"))
+            .with_detail("id", closing_id)
+            .with_detail("cancelled", None::<bool>))
+    })
+}

@@ -1,0 +1,69 @@
+//! A commit on a protected branch is checked against the earlier landings of its tree.
+
+use super::commit_file;
+use crate::landing::{land_task, list_main_files, start_repository};
+use crate::support::{Agent, Cluster, get_string};
+
+pub(super) fn revert_landing(agent: &Agent, landing_id: &str) {
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "main"]);
+    agent.run_json(&["revert", landing_id, "--land"]);
+}
+
+#[track_caller]
+pub(super) fn assert_landing_is_refused(agent: &Agent, reverted_path: &str) {
+    commit_file(agent, "dependent");
+    let error = agent.try_json(&["land"]).expect_error(1, "invalid_state");
+    let expected = format!("was reverted in {reverted_path}");
+    assert!(get_string(&error, "message").contains(&expected), "{error}");
+}
+
+#[test]
+fn revert_of_any_earlier_landing_refuses_only_the_tree_that_made_it() {
+    let cluster = Cluster::start(2);
+    let other = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    let mut landing_ids = Vec::new();
+    for path in ["first", "second", "third"] {
+        // The tip moves, so each commit lands as a merge.
+        land_task(&other, &format!("before-{path}"), "other", path);
+        commit_file(&agent, path);
+        if path == "second" {
+            agent.run_json(&["pull"]);
+            agent.run_json(&["merge", "main"]);
+        }
+        landing_ids.push(get_string(&agent.run_json(&["land"]), "id"));
+    }
+    let clone = cluster.clone_agent("bystander", &[]);
+    let bystander = Agent::new(clone.directory.clone(), "agent");
+    revert_landing(&other, &landing_ids[0]);
+    commit_file(&bystander, "unrelated");
+    bystander.run_json(&["land"]);
+    assert_landing_is_refused(&agent, "first");
+
+    agent.run_json(&["pull"]);
+    agent.run_json(&["merge", "main", "--land"]);
+    let expected = [
+        "config",
+        "dependent",
+        "other",
+        "second",
+        "third",
+        "unrelated",
+    ];
+    assert_eq!(list_main_files(&agent), expected);
+}
+
+#[test]
+fn landing_of_a_task_counts_although_the_tree_moved_to_a_later_tip() {
+    let cluster = Cluster::start(2);
+    let other = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &["--branch", "main", "--depth", "1"]);
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    commit_file(&agent, "first");
+    let landing_id = get_string(&agent.run_json(&["land", "--no-checkout"]), "id");
+    land_task(&other, "later", "other", "text");
+    assert_eq!(agent.run_json(&["land"])["already_landed"], true);
+    revert_landing(&other, &landing_id);
+    assert_landing_is_refused(&agent, "first");
+}
