@@ -141,3 +141,10 @@ fn faults_leave_one_copy_of_each_ledger_page() {
     let scenario = Scenario::from_profile_seed(800_172_065, ScenarioProfile::DataLoss);
     assert_eq!(run_scenario(&scenario, false).violation, None);
 }
+
+/// A leaf loses its last frame on a full disk, and then a bit of `log-end` flips.
+#[test]
+fn damaged_end_marker_hides_no_lost_frame() {
+    let scenario = Scenario::from_profile_seed(800_013_569, ScenarioProfile::DataLoss);
+    assert_eq!(run_scenario(&scenario, false).violation, None);
+}

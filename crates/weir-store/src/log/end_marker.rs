@@ -17,10 +17,10 @@ const MARKER_BYTES: usize = 12;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum MarkerState {
     Intact(LogPosition),
-    /// The file is absent or fails its checksum, as after a power loss during the first flush.
-    Invalid,
-    /// Every read fails, so the log may have been durable up to any position.
-    Unreadable,
+    /// The file is absent, short or zeros, as after a power loss during the first flush.
+    Unwritten,
+    /// Every read fails, or the checksum does, so the log may have been durable up to any position.
+    Destroyed,
 }
 
 /// Overwrites the file after each flush.
@@ -49,15 +49,15 @@ impl EndMarker {
         Ok((Arc::new(marker), position))
     }
 
-    fn get_initial_position(&self) -> Option<LogPosition> {
+    pub(crate) fn get_initial_position(&self) -> Option<LogPosition> {
         match self.initial_state {
             MarkerState::Intact(position) => Some(position),
-            MarkerState::Invalid | MarkerState::Unreadable => None,
+            MarkerState::Unwritten | MarkerState::Destroyed => None,
         }
     }
 
-    pub(crate) fn was_unreadable(&self) -> bool {
-        self.initial_state == MarkerState::Unreadable
+    pub(crate) fn was_destroyed(&self) -> bool {
+        self.initial_state == MarkerState::Destroyed
     }
 
     /// Advances the file to `position`, up to which a start takes the log as durable. The last process may have ended
@@ -118,12 +118,27 @@ fn read_marker(disk: &dyn Disk) -> io::Result<MarkerState> {
     let mut bytes = [0; MARKER_BYTES];
     match read_unless_damaged(|| disk.open(END_MARKER_NAME)?.read_exact_at(&mut bytes, 0)) {
         Ok(Some(())) => {}
-        Ok(None) => return Ok(MarkerState::Unreadable),
-        Err(error) if is_absence(&error) => return Ok(MarkerState::Invalid),
+        Ok(None) => return Ok(MarkerState::Destroyed),
+        Err(error) if is_absence(&error) => return Ok(MarkerState::Unwritten),
         Err(error) => return Err(error),
     }
-    let position = bytes.first_chunk().copied().map(LogPosition::from_le_bytes);
-    Ok(position
-        .filter(|&position| encode_marker(position) == bytes)
-        .map_or(MarkerState::Invalid, MarkerState::Intact))
+    if bytes == [0; MARKER_BYTES] {
+        return Ok(MarkerState::Unwritten);
+    }
+    // Two valid markers differ in more than two bits, so one flipped bit has one correction.
+    let corrections = (0..8 * MARKER_BYTES).map(|bit_index| {
+        let mut corrected = bytes;
+        corrected[bit_index / 8] ^= 1 << (bit_index % 8);
+        corrected
+    });
+    let position = [bytes]
+        .into_iter()
+        .chain(corrections)
+        .find_map(decode_marker);
+    Ok(position.map_or(MarkerState::Destroyed, MarkerState::Intact))
+}
+
+fn decode_marker(bytes: [u8; MARKER_BYTES]) -> Option<LogPosition> {
+    let position = LogPosition::from_le_bytes(*bytes.first_chunk()?);
+    (encode_marker(position) == bytes).then_some(position)
 }

@@ -29,6 +29,8 @@ pub(crate) enum TailCondition {
     Clean,
     /// An incomplete write, or a bad page in space that no frame used.
     Torn,
+    /// What remains of a frame that the end marker shows to have been durable.
+    Lost,
     /// A bad page where the next frame would be. It may have been durable, if a power loss dropped its summary.
     /// A start treats an incomplete frame the same way if it cannot read the end marker.
     Unreadable,

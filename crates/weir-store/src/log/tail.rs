@@ -49,7 +49,7 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
-    /// Durably removes everything after `cursor` that is not a zero. The log continues there, or in a new segment
+    /// Durably removes everything after `cursor` that is not a zero, but for the sign of a lost frame. The log continues there, or in a new segment
     /// if that file is damaged.
     pub(crate) fn open(
         segments: Arc<Segments>,
@@ -76,6 +76,14 @@ impl Tail {
             is_created &= size > 0;
             if size > offset && (condition != TailCondition::Clean || part == Part::Summary) {
                 let file = segments.open(cursor.segment, part)?;
+                if part == Part::Log && condition == TailCondition::Lost {
+                    // Until the next frame overwrites it, this byte shows the loss to a start without the end marker.
+                    match file.write_all_at(&[u8::MAX], offset) {
+                        Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                        result => result?,
+                    }
+                    offset += 1;
+                }
                 file.set_size(offset)?;
                 match part {
                     Part::Log => file.sync_data()?,

@@ -159,9 +159,11 @@ impl StoreWriter {
             scanner.cursor.position - start.position - scanner.lost_entry_count;
         let torn_tail_bytes = scanner.torn_tail_bytes;
         // Only the marker distinguishes a torn write from the loss of a durable frame.
-        let may_have_lost_tail = torn_tail_bytes > 0 && end_marker.was_unreadable();
+        let may_have_lost_tail = torn_tail_bytes > 0 && end_marker.was_destroyed();
         let tail_condition = if may_have_lost_tail {
             TailCondition::Unreadable
+        } else if end_marker.get_initial_position() > Some(scanner.cursor.position) {
+            scanner.get_tail_condition().max(TailCondition::Lost)
         } else {
             scanner.get_tail_condition()
         };

@@ -80,19 +80,59 @@ fn the_loss_of_a_frame_that_only_a_start_has_published_is_reported() {
     assert_eq!(try_open(&disk).unwrap().1.lost_entry_count, 1);
 }
 
+fn destroy_marker(disk: &MemoryDisk) {
+    let file = disk.open(END_MARKER_NAME).unwrap();
+    file.write_all_at(&[0x5a; 12], 0).unwrap();
+    disk.write_back();
+}
+
 /// The writer stages nothing between the starts, like a leaf whose full disk refuses its record of the loss.
 #[test]
-#[should_panic(expected = "known issue: a damaged log-end hides the loss of the last frame")]
-fn the_loss_of_the_last_frame_is_reported_after_a_bit_flip_in_the_marker() {
+fn the_loss_of_the_last_frame_is_reported_after_damage_to_the_marker() {
+    for starts_before_damage in [true, false] {
+        // `None` destroys every byte.
+        for bit_index in (0..96).map(Some).chain([None]) {
+            let disk = MemoryDisk::new(0);
+            commit_blob(&disk, "content");
+            destroy_last_frame(&disk);
+            if starts_before_damage {
+                assert!(open(&disk).has_lost_entries());
+                disk.write_back();
+            }
+            match bit_index {
+                Some(index) => disk
+                    .flip_bit(END_MARKER_NAME, index / 8, (index % 8) as u32)
+                    .unwrap(),
+                None => destroy_marker(&disk),
+            }
+            for _ in 0..2 {
+                disk.lose_power();
+                assert!(
+                    open(&disk).has_lost_entries(),
+                    "{starts_before_damage} {bit_index:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_marker_alone_is_no_loss() {
     let disk = MemoryDisk::new(0);
     commit_blob(&disk, "content");
+    destroy_marker(&disk);
+    assert!(!open(&disk).has_lost_entries());
+}
+
+#[test]
+fn a_flipped_bit_of_the_marker_does_not_make_a_torn_write_a_loss() {
+    let disk = MemoryDisk::new(0);
+    commit_blob(&disk, "first");
+    let old_marker = disk.read_file(END_MARKER_NAME).unwrap();
+    commit_blob(&disk, "second");
+    let file = disk.open(END_MARKER_NAME).unwrap();
+    file.write_all_at(&old_marker, 0).unwrap();
     destroy_last_frame(&disk);
-    assert!(open(&disk).has_lost_entries());
-    disk.write_back();
     disk.flip_bit(END_MARKER_NAME, 1, 0).unwrap();
-    disk.lose_power();
-    assert!(
-        open(&disk).has_lost_entries(),
-        "known issue: a damaged log-end hides the loss of the last frame"
-    );
+    assert!(!open(&disk).has_lost_entries());
 }
