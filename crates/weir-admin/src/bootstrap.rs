@@ -26,7 +26,7 @@ const EPOCH_FILE: &str = "epoch";
 /// The least difference between two such values. The hubs add under 1,000 for each attempt to form a group.
 const EPOCH_STEP: u64 = 10_000;
 /// JSON readers keep integers exact below this value.
-const MAX_EPOCH: u64 = 1 << 53;
+pub(super) const MAX_EPOCH: u64 = 1 << 53;
 
 /// `weir cluster bootstrap`. It leaves a group that exists alone, so it can be repeated.
 pub(super) fn bootstrap_group(path: &Path, context: &CommandContext) -> ApiResult<ClusterStatus> {
@@ -121,6 +121,7 @@ pub(super) fn bootstrap_local_group(
 pub(super) fn rebuild_group(
     path: &Path,
     force: bool,
+    min_epoch: Option<u64>,
     context: &CommandContext,
 ) -> ApiResult<ClusterStatus> {
     let cluster = ClusterDirectory::open_locked(path, context)?;
@@ -133,7 +134,11 @@ pub(super) fn rebuild_group(
         return repeat_removals(cluster, status, context);
     }
     check_every_hub_answers(&cluster, &view, &status)?;
-    let min_epoch = allocate_rebuild_epoch(&cluster, &view.membership, &status)?;
+    let mut membership = view.membership.clone();
+    membership.apply_change(AdminChange::RebuildGroup {
+        min_epoch: min_epoch.unwrap_or(0),
+    });
+    let min_epoch = allocate_rebuild_epoch(&cluster, &membership, &status)?;
     publish_start(&cluster, &view, &status, min_epoch, context)?;
     let status = wait_until_stable(&cluster, context)?;
     repeat_removals(cluster, status, context)

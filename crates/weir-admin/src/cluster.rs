@@ -13,7 +13,7 @@ use weir_lib::progress::Progress;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_sync::{HubAddress, NodeState};
 
-use super::bootstrap::{bootstrap_group, bootstrap_local_group, rebuild_group};
+use super::bootstrap::{MAX_EPOCH, bootstrap_group, bootstrap_local_group, rebuild_group};
 use super::consensus::{wait_for_leader, wait_until_stable};
 use super::directory::{ClusterDirectory, DirectoryOption};
 use super::finalize::finalize_cluster;
@@ -51,6 +51,9 @@ pub enum ClusterCommand {
         /// Rebuild although there is a leader, as is needed after most hubs were restored from snapshots
         #[arg(long)]
         force: bool,
+        /// Start an epoch of at least N, which a leaf names if it has seen a later one than the hubs
+        #[arg(long, value_name = "N", requires = "force", value_parser = clap::value_parser!(u64).range(1..MAX_EPOCH / 2))]
+        min_epoch: Option<u64>,
     },
     /// End an upgrade once every hub runs this release: enable its formats, and exclude earlier releases
     Finalize(DirectoryOption),
@@ -179,9 +182,11 @@ pub(super) fn run_cluster_command(
         ClusterCommand::Bootstrap(directory) => {
             bootstrap_group(&directory.resolve(context), context)?
         }
-        ClusterCommand::Rebuild { directory, force } => {
-            rebuild_group(&directory.resolve(context), force, context)?
-        }
+        ClusterCommand::Rebuild {
+            directory,
+            force,
+            min_epoch,
+        } => rebuild_group(&directory.resolve(context), force, min_epoch, context)?,
         ClusterCommand::Finalize(directory) => {
             finalize_cluster(&directory.resolve(context), context)?
         }

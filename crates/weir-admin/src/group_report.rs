@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use weir_consensus::Role;
 
-use super::status::HubReport;
+use super::status::{HubReport, HubState};
 
 /// The consensus group of a [`ClusterStatus`](super::status::ClusterStatus).
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct GroupReport {
     /// The hub that leads, and that a majority of the voters follows.
     pub leader: Option<String>,
+    /// The hub that a majority of the voters follows, if it has not answered this machine.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreachable_leader: Option<String>,
     pub epoch: u64,
     pub term: u64,
     pub voters: Vec<String>,
@@ -44,7 +47,13 @@ impl GroupReport {
         let followers = groups().filter(|group| {
             matches!(group.role, Role::Leader | Role::Follower) && group.leader == newest.leader
         });
-        let has_leader = newest.role == Role::Leader && 2 * followers.count() > newest.voters.len();
+        let follower_count = followers.count();
+        let has_leader = newest.role == Role::Leader && 2 * follower_count > newest.voters.len();
+        let is_unreachable = |name: &String| {
+            hubs.iter().any(|hub| {
+                hub.name == *name && hub.consensus.is_none() && hub.state != HubState::Stopped
+            })
+        };
         let landings = hubs.iter().map(|hub| hub.recent_landings);
         Self {
             leader: if has_leader {
@@ -52,6 +61,10 @@ impl GroupReport {
             } else {
                 None
             },
+            // The leader is one of the voters.
+            unreachable_leader: (newest.leader.clone()).filter(|name| {
+                is_unreachable(name) && 2 * (follower_count + 1) > newest.voters.len()
+            }),
             epoch: newest.epoch,
             term: newest.term,
             voters: newest.voters.clone(),
@@ -69,6 +82,9 @@ impl GroupReport {
 
     /// Says why there is no leader.
     pub(super) fn describe_outage(&self) -> String {
+        if let Some(leader) = &self.unreachable_leader {
+            return format!("the voters follow {leader}, which does not answer this machine");
+        }
         let cause = if self.needs_bootstrap {
             "no hub has a tip log; run `weir cluster bootstrap`, after `weir backup restore` if every hub has lost its disk".to_owned()
         } else if self.needs_rebuild {

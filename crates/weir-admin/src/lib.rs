@@ -14,6 +14,7 @@ mod finalize;
 mod forks;
 mod group_report;
 mod hub;
+mod links;
 mod membership;
 mod process;
 mod protection;

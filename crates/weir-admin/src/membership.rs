@@ -14,6 +14,7 @@ use weir_node::{ClientConfig, IoContext, NodeError, WireClient};
 use weir_sync::{AdminChange, AdminKey, HubAddress, Membership, NodeState, Removal, Status};
 
 use super::directory::ClusterDirectory;
+use super::links::Links;
 use super::process::POLL_INTERVAL;
 use super::status::{PROBE_TIMEOUT, map_hubs};
 
@@ -26,6 +27,7 @@ pub(crate) struct ClusterView {
     pub membership: Membership,
     /// The state of each hub that answered.
     pub states: BTreeMap<String, NodeState>,
+    pub links: Links,
     /// The hubs that may hold changes which `membership` lacks: those that did not answer, or are recovering.
     absent_names: BTreeSet<String>,
     /// For each hub, how many of those that answered list it as a member.
@@ -45,12 +47,13 @@ impl ClusterView {
             {
                 asked_names.push(hub.name.clone());
                 match result {
-                    Ok((membership, state)) => {
+                    Ok((membership, status)) => {
+                        view.links.add_status(&status);
                         view.membership.merge(&membership);
                         for member in membership.list_hubs() {
                             *view.listing_counts.entry(member.name).or_default() += 1;
                         }
-                        view.states.insert(hub.name.clone(), state);
+                        view.states.insert(hub.name.clone(), status.state);
                     }
                     Err(error) => errors.push(error),
                 }
@@ -121,10 +124,10 @@ pub(crate) fn connect_as_admin(
 fn fetch_membership(
     cluster: &ClusterDirectory,
     hub: &HubAddress,
-) -> ApiResult<(Membership, NodeState)> {
+) -> ApiResult<(Membership, Status)> {
     let client = connect_as_admin(cluster, hub)?;
-    let state = client.get_status()?.node.state;
-    Ok((client.get_membership()?, state))
+    let status = client.get_status()?.node;
+    Ok((client.get_membership()?, status))
 }
 
 /// Signs `changes` and returns once two of `hubs` hold them durably and every one that answers has applied

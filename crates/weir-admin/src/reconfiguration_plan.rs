@@ -198,8 +198,23 @@ impl Planner<'_> {
             .iter()
             .filter(|hub| matches!(self.get_state(hub), None | Some(NodeState::DiskFull)));
         let absent_names = Vec::from_iter(absent_hubs.map(|hub| hub.name.as_str()));
-        if remaining_hubs.len() - absent_names.len() >= MIN_HUB_COUNT {
+        let mut running_names = Vec::from_iter(remaining_hubs.iter().map(|hub| hub.name.as_str()));
+        running_names.retain(|name| !absent_names.contains(name));
+        if self.view.links.count_largest_group(&running_names) >= MIN_HUB_COUNT {
             return Ok(());
+        }
+        if let Some(cause) = self
+            .view
+            .links
+            .describe_missing_link(&running_names)
+            .filter(|_| running_names.len() >= MIN_HUB_COUNT)
+        {
+            let message = format!(
+                "without {name}, no {MIN_HUB_COUNT} hubs could acknowledge a push: {cause}"
+            );
+            return Err(ApiError::new(ErrorCode::Unavailable, message).with_hint(
+                "repair that network or disk first; `weir cluster status` describes each hub",
+            ));
         }
         let message = format!(
             "without {name}, fewer than {MIN_HUB_COUNT} running hubs could acknowledge a push"
@@ -276,6 +291,13 @@ mod tests {
         let named_states = hubs.iter().zip(states);
         view.states
             .extend(named_states.filter_map(|(hub, state)| Some((hub.name.clone(), (*state)?))));
+        for (hub, state) in hubs.iter().zip(states) {
+            if state.is_some_and(|state| state != Isolated) {
+                let peers = hubs.iter().filter(|&peer| peer != hub);
+                view.links
+                    .add_hub(&hub.name, peers.map(|peer| peer.name.clone()));
+            }
+        }
         let planner = Planner {
             added: None,
             removed_name: Some("hub-0"),
@@ -294,6 +316,7 @@ mod tests {
             ([None, up, up], None),
             ([up, up, None], Some(ErrorCode::Unavailable)),
             ([up, up, Some(DiskFull)], Some(ErrorCode::Unavailable)),
+            ([up, up, Some(Isolated)], Some(ErrorCode::Unavailable)),
             ([None, up, None], Some(ErrorCode::Unavailable)),
             ([None, up, Some(Isolated)], Some(ErrorCode::Unavailable)),
             ([None, up, Some(Recovering)], Some(ErrorCode::Recovering)),

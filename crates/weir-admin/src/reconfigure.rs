@@ -89,8 +89,17 @@ impl Reconfiguration {
         };
         // A live hub is removed only after its replacement has caught up. A dead one must go at once, because
         // the replacement would wait for it (I9).
-        let is_live =
-            |name: &String| view.states.contains_key(name) && view.membership.is_member(name);
+        // With `force`, so must one that is cut off from hubs that serve.
+        let has_serving_hub = view
+            .states
+            .values()
+            .any(|&state| state == NodeState::Serving);
+        let is_live = |name: &String| {
+            let state = view.states.get(name);
+            state.is_some_and(|&state| {
+                !(self.force && has_serving_hub && state == NodeState::Isolated)
+            }) && view.membership.is_member(name)
+        };
         if let Some(added) = self
             .added
             .as_ref()

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use weir_consensus::{ConsensusStatus, MAX_VOTER_COUNT, Role};
 use weir_console::output::{escape_local_path, format_busiest_tokens, format_variant};
+use weir_format::limits::MIN_HUB_COUNT;
 use weir_lib::text::escape_text;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::RecentRequests;
@@ -15,6 +16,7 @@ use weir_sync::{HubAddress, NodeState, PeerStatus, Release, TokenActivity, selec
 
 use super::directory::ClusterDirectory;
 use super::group_report::GroupReport;
+use super::links::Links;
 use super::membership::connect_as_admin;
 use super::process::{HubProcess, find_hub_process};
 use super::sole_copies::SoleCopyRange;
@@ -68,6 +70,8 @@ pub(crate) struct HubReport {
     /// The hub's peers whose addresses it knows.
     #[serde(skip)]
     pub peers: Vec<HubAddress>,
+    #[serde(skip)]
+    pub links: Links,
     #[serde(skip)]
     pub sole_copy_ranges: Vec<SoleCopyRange>,
     /// Whether its disk blocks, so that it acknowledges nothing whatever its state is.
@@ -146,14 +150,14 @@ impl ClusterStatus {
         self.hubs.iter().filter_map(|hub| hub.consensus.as_ref())
     }
 
-    /// Returns the name of the leader, or else of any hub that answered.
+    /// Returns the name of the leader, or else of a hub that follows one, or else of any hub that answered.
     pub(super) fn choose_hub(&self) -> ApiResult<&String> {
-        let answering_hub = self.hubs.iter().find(|hub| hub.consensus.is_some());
-        let name = self
-            .consensus
-            .leader
-            .as_ref()
-            .or(answering_hub.map(|hub| &hub.name));
+        let answering_hubs = self
+            .hubs
+            .iter()
+            .filter_map(|hub| Some((&hub.name, hub.consensus.as_ref()?)));
+        let best_hub = answering_hubs.min_by_key(|(_, group)| group.leader.is_none());
+        let name = (self.consensus.leader.as_ref()).or(best_hub.map(|(name, _)| name));
         name.ok_or_else(|| {
             ApiError::new(ErrorCode::Unavailable, "no hub answers")
                 .with_hint("run `weir cluster status`, and start the hubs")
@@ -174,6 +178,30 @@ impl ClusterStatus {
         absent_hubs
             .map(HubReport::describe_state)
             .reduce(|text, state| format!("{text}, {state}"))
+    }
+
+    /// Describes a broken link through which the loss of one hub would stop pushes or landings.
+    pub(super) fn describe_critical_link(&self) -> Option<String> {
+        let mut links = Links::default();
+        self.hubs.iter().for_each(|hub| links.merge(&hub.links));
+        let serving_hubs = self
+            .hubs
+            .iter()
+            .filter(|hub| hub.state == HubState::Reported(NodeState::Serving));
+        let serving_names = Vec::from_iter(serving_hubs.map(|hub| hub.name.as_str()));
+        let voters = Vec::from_iter(self.consensus.voters.iter().map(String::as_str));
+        let groups = [
+            (&serving_names, MIN_HUB_COUNT),
+            (&voters, voters.len() / 2 + 1),
+        ];
+        serving_names.iter().find_map(|stopped| {
+            groups.iter().find_map(|&(names, min_count)| {
+                let others = Vec::from_iter(names.iter().copied().filter(|name| name != stopped));
+                let cause = links.describe_missing_link(&others)?;
+                (links.count_largest_group(&others) < min_count)
+                    .then(|| format!("{stopped} cannot be stopped, because {cause}"))
+            })
+        })
     }
 
     /// Says what the consensus group has yet to do with the hubs that serve, if anything.
@@ -317,6 +345,7 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
     match connect_as_admin(cluster, hub).and_then(|client| client.get_status()) {
         Ok(status) => {
             report.state = HubState::Reported(status.node.state);
+            report.links.add_status(&status.node);
             report.release = Some(status.node.release);
             report.is_finalized = status.node.finalized == Some(true);
             report.leaves_by_release = count_leaves_by_release(&status.node);

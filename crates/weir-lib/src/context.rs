@@ -128,6 +128,11 @@ impl Context {
         }
     }
 
+    /// Returns the end of an explicit `--timeout`.
+    pub(crate) fn get_deadline(&self) -> Option<Instant> {
+        self.start_time.checked_add(self.explicit_timeout?)
+    }
+
     /// Returns `path` as an absolute path, relative to the caller's directory.
     pub fn resolve_path(&self, path: &Path) -> PathBuf {
         self.environment.working_directory.join(path)

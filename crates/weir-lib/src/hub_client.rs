@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -35,6 +35,7 @@ pub struct HubClient {
     hub: HubAddress,
     authorization: header::HeaderValue,
     timeout: Duration,
+    deadline: Option<Instant>,
     tls_config: ClientTlsConfig,
     connection: Mutex<Connection>,
     runtime: Runtime,
@@ -52,6 +53,16 @@ impl HubClient {
         hub: HubAddress,
         timeout: Duration,
     ) -> ApiResult<Self> {
+        Self::connect_until(config, hub, timeout, None)
+    }
+
+    /// Like [`HubClient::connect_to_address`], and no wait lasts past `deadline`.
+    pub(crate) fn connect_until(
+        config: &ClientConfig,
+        hub: HubAddress,
+        timeout: Duration,
+        deadline: Option<Instant>,
+    ) -> ApiResult<Self> {
         let tls_config = build_client_config(&config.ca_certificate, HTTP_PROTOCOL, None)?;
         let authorization = format!("Bearer {}", config.token).try_into().map_err(|_| {
             ApiError::new(
@@ -65,13 +76,14 @@ impl HubClient {
         let connection = run_with_timeout(
             &runtime,
             &hub,
-            timeout,
+            limit_timeout(timeout, deadline),
             open_connection(tls_config.clone(), &hub),
         )?;
         Ok(Self {
             hub,
             authorization,
             timeout,
+            deadline,
             tls_config,
             connection: Mutex::new(connection),
             runtime,
@@ -81,6 +93,16 @@ impl HubClient {
     /// Returns the hub's status. A recovering hub answers this too.
     pub fn get_status(&self) -> ApiResult<HubStatus> {
         self.get_json("/v1/status")
+    }
+
+    /// Returns the hub's name.
+    pub(crate) fn get_name(&self) -> &str {
+        &self.hub.name
+    }
+
+    /// Fails unless the hub acknowledges pushes. Any other may lack the newest ones.
+    pub(crate) fn check_health(&self) -> ApiResult<()> {
+        self.copy_body(self.send_request("/healthz")?, &mut io::sink())
     }
 
     /// Returns the hubs and tokens that the hub knows. It needs a write token, and a recovering hub answers too.
@@ -162,16 +184,21 @@ impl HubClient {
                 ApiError::new(ErrorCode::InvalidInput, format!("invalid request: {error}"))
             })?;
         let connection = &mut *self.connection.lock();
-        let response = run_with_timeout(&self.runtime, &self.hub, self.timeout, async {
-            if let Ok(response) = exchange_messages(connection, request.clone()).await {
-                return Ok(response);
-            }
-            // The hub closes an idle connection, as while a pager shows the previous page.
-            *connection = open_connection(self.tls_config.clone(), &self.hub).await?;
-            exchange_messages(connection, request)
-                .await
-                .map_err(io::Error::other)
-        })?;
+        let response = run_with_timeout(
+            &self.runtime,
+            &self.hub,
+            limit_timeout(self.timeout, self.deadline),
+            async {
+                if let Ok(response) = exchange_messages(connection, request.clone()).await {
+                    return Ok(response);
+                }
+                // The hub closes an idle connection, as while a pager shows the previous page.
+                *connection = open_connection(self.tls_config.clone(), &self.hub).await?;
+                exchange_messages(connection, request)
+                    .await
+                    .map_err(io::Error::other)
+            },
+        )?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -195,7 +222,12 @@ impl HubClient {
     fn copy_body(&self, mut response: Response<Incoming>, output: &mut dyn Write) -> ApiResult<()> {
         let mut read_frame = || {
             let read = async { response.frame().await.transpose().map_err(io::Error::other) };
-            run_with_timeout(&self.runtime, &self.hub, self.timeout, read)
+            run_with_timeout(
+                &self.runtime,
+                &self.hub,
+                limit_timeout(self.timeout, self.deadline),
+                read,
+            )
         };
         while let Some(frame) = read_frame()? {
             output.write_all(&frame.into_data().unwrap_or_default())?;
@@ -256,6 +288,12 @@ async fn exchange_messages(
 
 fn encode_parameters(parameters: &impl Serialize) -> String {
     serde_urlencoded::to_string(parameters).expect("the parameters are flat")
+}
+
+fn limit_timeout(timeout: Duration, deadline: Option<Instant>) -> Duration {
+    deadline.map_or(timeout, |deadline| {
+        timeout.min(deadline.saturating_duration_since(Instant::now()))
+    })
 }
 
 fn run_with_timeout<T>(

@@ -19,7 +19,11 @@ const RETAINED_TICK_COUNT: usize = 20;
 /// The least time between two queries of an idle socket's queue.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
-/// The earliest time at which the kernel may have received the request.
+/// After this time, the client of a check result or a pause may have given up without closing its connection.
+pub(super) const MAX_REQUEST_DELAY: Duration = Duration::from_millis(250);
+
+/// The earliest time at which the kernel may have received the request, or at which its client may have given it up if
+/// that is earlier. TCP can retransmit a request for minutes, and only the connection's previous response bounds its age.
 #[derive(Clone, Copy)]
 pub(super) struct ArrivalTime(pub Instant);
 
@@ -78,6 +82,8 @@ pub(super) struct ArrivalTracker {
     idle_time: Option<Instant>,
     /// When the first bytes after the last idle time may have arrived.
     first_data_time: Instant,
+    /// The time of the last write, or of the connection's start.
+    write_time: Instant,
 }
 
 impl ArrivalTracker {
@@ -87,6 +93,7 @@ impl ArrivalTracker {
             pauses,
             idle_time: Some(accept_time),
             first_data_time: accept_time,
+            write_time: accept_time,
         }
     }
 
@@ -108,11 +115,16 @@ impl ArrivalTracker {
         }
     }
 
+    pub(super) fn record_write(&mut self) {
+        self.write_time = Instant::now();
+    }
+
     fn get_arrival_time(&self) -> Instant {
         let now = Instant::now();
         let age = get_last_data_age(self.socket).unwrap_or_default();
         now.checked_sub(age)
             .unwrap_or(now)
             .min(self.first_data_time)
+            .min(self.write_time + MAX_REQUEST_DELAY)
     }
 }

@@ -26,6 +26,10 @@ pub(super) struct ConnectionState {
 /// The stream of [`CONNECTION`]. It dates its reads, and fails a blocked write once the response's token is invalid.
 pub(super) struct TrackedStream<'a>(pub &'a mut ServerStream);
 
+fn record_write() {
+    CONNECTION.with(|state| state.lock().arrivals.record_write());
+}
+
 fn check_blocked_write<T>(
     result: Poll<io::Result<T>>,
     task: &mut Context<'_>,
@@ -63,6 +67,7 @@ impl AsyncWrite for TrackedStream<'_> {
         task: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        record_write();
         check_blocked_write(Pin::new(&mut self.0).poll_write(task, bytes), task)
     }
 
@@ -71,6 +76,7 @@ impl AsyncWrite for TrackedStream<'_> {
         task: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        record_write();
         check_blocked_write(
             Pin::new(&mut self.0).poll_write_vectored(task, slices),
             task,

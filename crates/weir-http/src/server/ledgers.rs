@@ -14,15 +14,12 @@ use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_protocol::{BranchRequest, BranchResponse, CheckState, Fence, PauseRequest, Tag};
 
 use super::access::Caller;
-use super::arrival::ArrivalTime;
+use super::arrival::{ArrivalTime, MAX_REQUEST_DELAY};
 use super::body::RequestBody;
 use super::context::ServerContext;
 use super::landings::{LANDING_TIMEOUT, describe_leader_error, wait_for_source};
 use super::request::{NoParameters, Parameters, PathId, parse_json};
 use super::response::{HttpResult, create_json_response};
-
-/// After this time, the client of a check result or a pause may have given up without closing its connection.
-const MAX_REQUEST_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -165,7 +162,7 @@ pub(super) async fn post_pause(
             let paused_by = PauseResult::from_response(&branch, response)?.paused_by;
             if paused_by.as_ref() != paused.then_some(&caller.token.name) {
                 let message = format!(
-                    "the request has waited {} ms, and {branch} may have been paused or resumed meanwhile",
+                    "the request may be {} ms old, and {branch} may have been paused or resumed meanwhile",
                     delay.as_millis()
                 );
                 let hint = "to change that, send the same request again";
@@ -198,7 +195,7 @@ async fn refuse_other_state(
             .any(|result| result.name == name && result.state != state)
     {
         let message = format!(
-            "the request has waited {} ms, and {name} may have got its present result meanwhile",
+            "the request may be {} ms old, and {name} may have got its present result meanwhile",
             delay.as_millis()
         );
         return Err(ApiError::new(ErrorCode::Unavailable, message)

@@ -142,6 +142,12 @@ impl Leaf {
             Ok(()) => LeafHandle::open(&directory, connectivity, token)?,
             Err(_) => LeafHandle::open_read_only(&directory, token)?,
         };
+        // An earlier release would take this one's files for its own (I18). A full disk must not keep the leaf from opening.
+        if write_access.is_ok()
+            && let Err(error) = node.store().exclude_earlier_releases()
+        {
+            tracing::warn!(%error, "cannot keep earlier releases out of the leaf");
+        }
         let history = History::new(Arc::new(node.store().clone()));
         migrate_unlanded_commits(&directory, node.store())?;
         let options = weir_worktree::Options {
@@ -217,7 +223,8 @@ impl Leaf {
         if let Some(token) = &context.environment.token {
             config.token.clone_from(token);
         }
-        HubClient::connect(&config, hub_name, context.get_timeout())
+        let hub = config.find_hub(hub_name)?.clone();
+        HubClient::connect_until(&config, hub, context.get_timeout(), context.get_deadline())
     }
 
     /// Whether `branch` is in the leaf's scope.

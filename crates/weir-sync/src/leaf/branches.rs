@@ -290,8 +290,10 @@ impl BranchClient {
             {
                 let message = format!(
                     "the hubs answer in epoch {}, and this leaf has seen epoch {}. If they were restored from a backup, \
-                     set the administrator's clock and run `weir cluster rebuild --force`, or clone again",
-                    record.position.epoch, newest.position.epoch
+                     run `weir cluster rebuild --force --min-epoch {}`, or clone again",
+                    record.position.epoch,
+                    newest.position.epoch,
+                    newest.position.epoch + 1
                 );
                 return Err(SyncError::new(ErrorCode::Unavailable, message));
             }

@@ -758,6 +758,17 @@ fn pull_confirms_no_tip_of_a_lost_group_whose_epoch_is_ahead_of_the_clock() {
         let is_confirmed = reader.run_json(&["pull"])["tips_confirmed"] == true;
         let is_shown = reader.run_json(&["branch", "list"])["branches"][0]["tip"] == tip;
         assert_eq!([is_confirmed, is_shown], [keeps_position_files; 2]);
+        if !keeps_position_files {
+            let notice = reader.try_json(&["pull"]).stderr;
+            let (_, command) = notice.split_once("`weir cluster ").unwrap();
+            let arguments = Vec::from_iter(command.split('`').next().unwrap().split(' '));
+            cluster.run_cluster_command(&arguments).expect_success();
+            assert_eq!(reader.run_json(&["pull"])["tips_confirmed"], true);
+            assert_eq!(
+                reader.run_json(&["branch", "list"])["branches"][0]["tip"],
+                tip
+            );
+        }
     }
 }
 

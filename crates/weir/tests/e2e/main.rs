@@ -61,6 +61,7 @@ mod sync_order;
 mod tags;
 mod tasks;
 mod tls;
+mod unhealthy_hubs;
 mod unintended_landings;
 mod upgrades;
 mod usage;

@@ -39,7 +39,7 @@ fn get_refusal(config: &ClientConfig, name: &str) -> Option<ErrorCode> {
     result.err().map(|error| error.code)
 }
 
-fn get_membership(cluster: &Cluster, name: &str) -> Membership {
+pub fn get_membership(cluster: &Cluster, name: &str) -> Membership {
     let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
     let hub = HubClient::connect(&admin.client, name, TEST_TIMEOUT).unwrap();
     hub.get_membership().unwrap()

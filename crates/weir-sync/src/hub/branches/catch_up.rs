@@ -1,6 +1,6 @@
 //! Holds back a request that depends on the heads of a branch, until the leader has every acknowledged push.
 //!
-//! An acknowledged push is durable on two hubs (P1), so the durable vectors of all members but one cover it.
+//! An acknowledged push is durable on two hubs (P1), so the durable vectors of all members and draining hubs but one cover it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -86,7 +86,7 @@ impl CatchUp {
             });
         }
         let round = self.round.as_mut()?;
-        let mut awaited_peers = mesh.list_members().to_vec();
+        let mut awaited_peers = mesh.list_holders();
         awaited_peers.retain(|hub| match round.vectors.get(hub.as_str()) {
             Some(vector) => vector.iter().any(|(origin, sequence)| {
                 replica.storage.durable.get(origin) < sequence

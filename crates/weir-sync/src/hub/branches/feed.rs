@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use weir_format::Ledger;
 use weir_protocol::{BranchMessage, BranchRecord, EncodedMessage};
 
 use crate::hub::slots::{SLOT_COUNT, get_next_slot_time, get_slot_index};
@@ -122,7 +123,8 @@ impl RecordFeed {
     }
 
     /// Sends the changes: to a scoped leaf at most once for each of its slots, and to other clients at most once
-    /// in a heartbeat interval. A new protection goes out at once, since it decides whether the next push lands.
+    /// in a heartbeat interval. A new protection goes out at once, since it decides whether the next push lands,
+    /// and so does a new tag, whose name may be handed to an agent.
     pub(super) fn poll(
         &mut self,
         replica: &mut Replica,
@@ -134,13 +136,16 @@ impl RecordFeed {
                 self.attach_connection(replica, tips, id);
             }
         }
-        let mut has_new_protection = false;
+        let tags_name = BranchRecord::get_ledger_name(Ledger::Tags);
+        let mut is_urgent = shown_records
+            .iter()
+            .any(|record| record.branch == tags_name);
         for record in shown_records.iter().filter(|record| !record.is_companion()) {
             if !record.is_protected() {
                 self.protected_branches.remove(&record.branch);
             } else if !self.protected_branches.contains(&record.branch) {
                 self.protected_branches.insert(record.branch.clone());
-                has_new_protection = true;
+                is_urgent = true;
             }
         }
         for (index, group) in self.groups.iter_mut().enumerate() {
@@ -158,7 +163,7 @@ impl RecordFeed {
             if group.changes.is_empty() {
                 continue;
             }
-            if replica.now < group.next_send_time && !has_new_protection {
+            if replica.now < group.next_send_time && !is_urgent {
                 replica.wake_at(group.next_send_time);
                 continue;
             }
@@ -170,6 +175,39 @@ impl RecordFeed {
             let records = std::mem::take(&mut group.changes).into_values().collect();
             let ids = group.subscribers.iter().copied();
             send_to_clients(replica, ids, BranchMessage::Records(records));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_protocol::{BranchState, TipPosition};
+
+    use super::*;
+    use crate::replica::fixture::{create_hub_replica, take_messages};
+    use crate::replica::{Role, fixture::add_connection};
+    use crate::tips::RecordStage;
+
+    #[test]
+    fn a_scoped_leaf_gets_a_record_of_the_tags_before_its_next_slot() {
+        let replica = &mut create_hub_replica();
+        let tips = TipTable::load(&replica.store, RecordStage::Shown).unwrap();
+        let id = add_connection(replica, "leaf", Role::Peer);
+        let mut feed = RecordFeed::default();
+        feed.groups[get_slot_index(id)].subscribers.insert(id);
+        let tags_name = BranchRecord::get_ledger_name(Ledger::Tags);
+        for (index, (name, expected_count)) in (1..).zip([("task", 1), ("task", 0), (tags_name, 1)])
+        {
+            let record = BranchRecord {
+                branch: name.to_owned(),
+                position: TipPosition { epoch: 1, index },
+                state: BranchState::Unprotected,
+                policy: Default::default(),
+                is_adopting: false,
+                former_tip: None,
+            };
+            feed.poll(replica, &tips, vec![record]);
+            assert_eq!(take_messages(replica).len(), expected_count, "{index}");
         }
     }
 }

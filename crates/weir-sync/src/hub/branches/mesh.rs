@@ -19,6 +19,8 @@ pub(super) enum Route {
 pub(super) struct Mesh {
     /// The names of all hubs, connected or not.
     members: Vec<String>,
+    /// The removed hubs that may still hold one of the two copies of a push.
+    draining_hubs: Vec<String>,
     /// The small-lane connection of each peer.
     connections: BTreeMap<Arc<str>, ConnectionId>,
     /// The connections on which the peer has yet to send its records.
@@ -27,8 +29,13 @@ pub(super) struct Mesh {
 }
 
 impl Mesh {
-    pub(super) fn set_members(&mut self, members: Vec<String>) {
-        self.members = members;
+    pub(super) fn set_members(&mut self, members: Vec<String>, draining_hubs: Vec<String>) {
+        (self.members, self.draining_hubs) = (members, draining_hubs);
+    }
+
+    /// Returns the members and the draining hubs.
+    pub(super) fn list_holders(&self) -> Vec<String> {
+        [&self.members[..], &self.draining_hubs].concat()
     }
 
     pub(super) fn list_members(&self) -> &[String] {

@@ -144,8 +144,10 @@ impl Branches {
             };
         }
         self.min_epoch = group.min_epoch;
-        self.mesh
-            .set_members(group.members.iter().cloned().collect());
+        self.mesh.set_members(
+            group.members.iter().cloned().collect(),
+            group.draining.iter().cloned().collect(),
+        );
         self.consensus.set_membership(group);
     }
 

@@ -202,6 +202,33 @@ fn an_older_mount_server_keeps_open_files_and_edits_and_the_next_mount_replaces_
     assert_eq!(leaf.read_file("uncommitted"), "uncommitted");
 }
 
+#[test]
+fn the_older_release_does_not_open_an_upgraded_leaf_itself() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = Cluster::start(2);
+    let leaf = previous.clone_agent(&cluster, "leaf", &[]);
+    leaf.write_file("base", "base");
+    leaf.commit_and_push("Start");
+    for replaces_store in [false, true] {
+        if replaces_store {
+            leaf.run_json(&["reclone"]);
+        }
+        leaf.run_json(&["daemon", "stop"]);
+        leaf.write_file("edit", "edit");
+        let run = |arguments: &[&str]| {
+            previous
+                .convert_command(&leaf.build_command(arguments))
+                .arg("--json")
+                .run()
+        };
+        let error = run(&["commit", "-m", "Edit"]).expect_error(1, "incompatible");
+        assert!(get_string(&error, "message").contains("requires-0.7.0"));
+        assert_ne!(run(&["daemon", "start"]).exit_status, Some(0));
+    }
+}
+
 /// A running `weir git serve`, with its URL and certificate.
 struct GitServer(std::process::Child, serde_json::Value);
 
