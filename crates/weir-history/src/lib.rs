@@ -52,8 +52,8 @@ pub use credentials::{
 };
 pub use error::{HistoryError, Result};
 pub use graph::{
-    AncestorSet, CopyIndex, CopyKey, CopyMatcher, DELETED_REF_VALUE, KnownMergeBases, LandingIndex,
-    Log, LogFilter, MAX_COMPARED_CLOSED_HEAD_COUNT, REF_EXTENSION,
+    AncestorSet, CopyIndex, CopyKey, CopyMatcher, DELETED_REF_VALUE, KnownMergeBases, Log,
+    LogFilter, MAX_COMPARED_CLOSED_HEAD_COUNT, REF_EXTENSION,
 };
 pub use grouper::RecordGrouper;
 pub use history::History;

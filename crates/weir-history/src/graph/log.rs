@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use weir_format::path::is_within;
 use weir_format::{Id, Manifest};
+use weir_store::Mainline;
 
 use super::walk_trace::WalkTrace;
 use crate::baseline::{find_mainline_skip_target, find_skip_target};
@@ -27,6 +28,8 @@ pub struct Log {
     filter: LogFilter,
     /// The excluded manifests whose parents have not been visited, with the keys of `queue`.
     excluded_queue: BTreeSet<QueueKey>,
+    /// The first indexed mainline commit that left `excluded_queue`. Its ancestors are excluded without a visit.
+    excluded_mainline: Option<Mainline>,
     queue: BTreeSet<QueueKey>,
     /// The ranks that are not stored generations.
     ranks: Arc<HashMap<Id, i64>>,
@@ -133,6 +136,7 @@ impl History {
             paths,
             filter,
             excluded_queue: BTreeSet::new(),
+            excluded_mainline: None,
             queue: BTreeSet::new(),
             ranks: Arc::new(ranks),
             is_truncated: false,
@@ -333,13 +337,29 @@ impl Log {
             && excluded_key > key
         {
             self.excluded_queue.pop_last();
+            if self.excluded_mainline.is_none()
+                && let Some(store) = self.history.repository().get_local_store()
+            {
+                self.excluded_mainline = store.find_mainline(excluded_key.2)?;
+            }
+            if self.is_in_excluded_mainline(excluded_key.2)? {
+                continue;
+            }
             for parent in self.history.get_visible_node(excluded_key.2)?.parents {
                 let parent_key = self.find_queue_key(parent)?;
                 self.is_truncated |= parent_key.is_none();
                 self.excluded_queue.extend(parent_key);
             }
         }
-        Ok(self.excluded_queue.contains(&key))
+        Ok(self.excluded_queue.contains(&key) || self.is_in_excluded_mainline(key.2)?)
+    }
+
+    fn is_in_excluded_mainline(&self, id: Id) -> Result<bool> {
+        let store = self.history.repository().get_local_store();
+        match store.zip(self.excluded_mainline.as_ref()) {
+            Some((store, mainline)) => Ok(store.find_mainline_position(mainline, id)?.is_some()),
+            None => Ok(false),
+        }
     }
 
     /// Queues what follows the next manifest, and returns its id if it changes the log's paths.

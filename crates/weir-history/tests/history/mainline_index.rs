@@ -10,7 +10,7 @@ use weir_format::{
     Artifact, GIT_HEADERS_EXTENSION, Id, LandingTerm, Manifest, ManifestHeader, Origin, Record,
     Reference,
 };
-use weir_history::{AncestorSet, GraphNode, History, Repository, Result};
+use weir_history::{AncestorSet, GraphNode, History, LogFilter, Repository, Result};
 use weir_store::disk::MemoryDisk;
 use weir_store::{Arrival, Store, StoreOptions, StoreWriter};
 
@@ -157,6 +157,16 @@ fn mark_imported(header: &mut ManifestHeader) {
     (header.extensions).insert(GIT_HEADERS_EXTENSION.to_owned(), Vec::new());
 }
 
+/// Lists `excluded_id..head`.
+fn list_range(history: &History, excluded_id: Id, head: Id) -> Vec<Id> {
+    let filter = LogFilter {
+        excluded_id: Some(excluded_id),
+        ..LogFilter::default()
+    };
+    let log = history.iterate_filtered_log(&[head], Vec::new(), filter);
+    log.unwrap().map(|entry| entry.unwrap().id()).collect()
+}
+
 fn choose_recent(ids: &[Id], count: usize, random: &mut ChaCha8Rng) -> Id {
     *ids[ids.len().saturating_sub(count)..]
         .choose(random)
@@ -220,6 +230,11 @@ fn indexed_queries_equal_the_walks() {
                 is_ancestor(right, left);
             }
             assert_eq!(
+                list_range(&indexed, tip, task),
+                list_range(&unindexed, tip, task),
+                "seed {seed}"
+            );
+            assert_eq!(
                 indexed.find_independent_heads(&heads).unwrap(),
                 unindexed.find_independent_heads(&heads).unwrap(),
                 "seed {seed}"
@@ -273,5 +288,11 @@ fn a_query_reads_few_nodes_at_any_age_and_after_a_restart() {
             let max_count = 20 + 2 * MANIFESTS_PER_SECOND as usize;
             assert!(read_count < max_count, "{read_count} nodes");
         }
+        assert_eq!(
+            list_range(&history, tips[tips.len() - 1], tasks[0]).len(),
+            3
+        );
+        let read_count = view.node_read_count.load(Ordering::Relaxed);
+        assert!(read_count < 60, "{read_count} nodes");
     }
 }

@@ -1,5 +1,6 @@
 //! The landing queue on a real store, with a host whose jobs, flushes and commits each test controls.
 
+mod ancestry;
 mod closing;
 mod controls;
 mod finalized;

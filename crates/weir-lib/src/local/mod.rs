@@ -46,7 +46,6 @@ pub struct LocalQueries {
     /// That of a leaf's tree, for which other trees' unpushed manifests close no head.
     identity: Option<weir_sync::Identity>,
     suspended_logs: std::sync::Arc<log::SuspendedLogs>,
-    landed_commits: std::sync::Arc<tasks::LandedCommitCache>,
     changed_paths: std::sync::Arc<weir_history::ChangedPathCache>,
 }
 
@@ -59,7 +58,6 @@ impl LocalQueries {
             shared_state,
             identity: None,
             suspended_logs: Default::default(),
-            landed_commits: Default::default(),
             changed_paths: Default::default(),
         }
     }
@@ -159,7 +157,8 @@ impl Queries for LocalQueries {
                 .map_err(|error| error.with_context("cannot resume at the cursor"))?;
         }
         if query.long || query.path.is_some() {
-            return self.read_tasks_page(query, cursor, limit);
+            let deadline = std::time::Instant::now() + tasks::MAX_PAGE_DURATION;
+            return self.read_tasks_page(query, cursor, limit, deadline);
         }
         self.undo_withheld_closes(
             query,

@@ -1,11 +1,12 @@
 //! Heads as tasks: the work that each has and its target branch lacks, and its details.
 
-use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use weir_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_SIZE};
 use weir_format::{Id, unescape_path, validate_path};
-use weir_history::HistoryError;
+use weir_history::{AncestorSet, HistoryError};
 use weir_os::threads::{get_core_count, map_on_threads};
 use weir_store::{ManifestInfo, Store};
 
@@ -20,8 +21,8 @@ const HEAD_BATCH_SIZE: usize = 512;
 /// The least heads for each thread that examines them.
 const THREAD_HEAD_COUNT: usize = 64;
 const MAX_SUBJECT_LENGTH: usize = 200;
-/// The most ancestors that stay in memory between requests, for all branches: about 17 MB.
-const MAX_CACHED_COMMIT_COUNT: usize = 400_000;
+/// A page ends after the first batch that passes this, well before its client takes the hub for silent.
+pub(super) const MAX_PAGE_DURATION: Duration = Duration::from_millis(500);
 
 /// The work of one head that has not landed.
 #[derive(Clone, Debug)]
@@ -34,87 +35,28 @@ pub struct Task {
     pub base: Option<Id>,
 }
 
-/// The ancestors of each branch's tip that earlier requests have visited.
-#[derive(Default)]
-pub(super) struct LandedCommitCache(Mutex<HashMap<String, LandedCommits>>);
-
-/// The ancestors of a tip, down to the least generation that was asked about. All tasks share this one walk, where a
-/// merge base for each would repeat it.
-#[derive(Default)]
-struct LandedCommits {
-    tip: Option<Id>,
-    ids: HashSet<Id>,
-    /// By generation, the parents of those of `ids` whose parents are not in `ids` yet.
-    frontier: BinaryHeap<(u64, Vec<Id>)>,
-}
-
-impl LandedCommits {
-    /// Adds the ancestors of `tip`. It starts again unless the previous tip is among them, as after a restore.
-    fn set_tip(&mut self, store: &Store, tip: Option<Id>) -> ApiResult<()> {
-        if tip == self.tip {
-            return Ok(());
-        }
-        let mut newer = Self {
-            tip,
-            ..Self::default()
-        };
-        newer.insert_ids(store, Vec::from_iter(tip))?;
-        if let Some(previous) = self.tip
-            && newer.contains(store, &read_info(store, previous)?)?
-        {
-            self.tip = tip;
-            self.ids.extend(newer.ids);
-            self.frontier.extend(newer.frontier);
+/// Returns the commits of `head` that `landed_commits` lacks, and the merge base.
+fn split_history(
+    store: &Store,
+    landed_commits: &mut AncestorSet<'_>,
+    head: Id,
+) -> ApiResult<(Vec<Id>, Option<Id>)> {
+    let (mut commits, mut base) = (Vec::new(), None);
+    let (mut unvisited_ids, mut seen_ids) = (vec![head], HashSet::new());
+    while let Some(id) = unvisited_ids.pop() {
+        let info = read_info(store, id)?;
+        if landed_commits.contains(&info)? {
+            base = base.max(Some((info.generation, id)));
         } else {
-            *self = newer;
+            commits.push((info.generation, id));
+            unvisited_ids.extend(info.parents.into_iter().filter(|&id| seen_ids.insert(id)));
         }
-        Ok(())
     }
-
-    fn contains(&mut self, store: &Store, commit: &ManifestInfo) -> ApiResult<bool> {
-        while !self.ids.contains(&commit.id) {
-            if self
-                .frontier
-                .peek()
-                .is_none_or(|entry| entry.0 <= commit.generation)
-            {
-                return Ok(false);
-            }
-            let (_, parents) = self.frontier.pop().expect("it has an entry");
-            self.insert_ids(store, parents)?;
-        }
-        Ok(true)
-    }
-
-    fn insert_ids(&mut self, store: &Store, ids: Vec<Id>) -> ApiResult<()> {
-        for id in ids {
-            if self.ids.insert(id) {
-                let info = read_info(store, id)?;
-                self.frontier.push((info.generation, info.parents));
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the commits of `head` that the tip lacks, and the merge base.
-    fn split_history(&mut self, store: &Store, head: Id) -> ApiResult<(Vec<Id>, Option<Id>)> {
-        let (mut commits, mut base) = (Vec::new(), None);
-        let (mut unvisited_ids, mut seen_ids) = (vec![head], HashSet::new());
-        while let Some(id) = unvisited_ids.pop() {
-            let info = read_info(store, id)?;
-            if self.contains(store, &info)? {
-                base = base.max(Some((info.generation, id)));
-            } else {
-                commits.push((info.generation, id));
-                unvisited_ids.extend(info.parents.into_iter().filter(|&id| seen_ids.insert(id)));
-            }
-        }
-        commits.sort_unstable();
-        Ok((
-            commits.iter().rev().map(|&(_, id)| id).collect(),
-            base.map(|(_, id)| id),
-        ))
-    }
+    commits.sort_unstable();
+    Ok((
+        commits.iter().rev().map(|&(_, id)| id).collect(),
+        base.map(|(_, id)| id),
+    ))
 }
 
 fn read_info(store: &Store, id: Id) -> ApiResult<ManifestInfo> {
@@ -126,28 +68,26 @@ fn read_info(store: &Store, id: Id) -> ApiResult<ManifestInfo> {
 impl LocalQueries {
     /// Returns the task of each of the visible `heads`. The node must hold all history.
     pub fn list_tasks(&self, heads: &[Id]) -> ApiResult<Vec<Task>> {
-        // An error may leave a walk incomplete, and then drops it. A concurrent request makes its own.
-        let mut walks = std::mem::take(&mut *self.landed_commits.0.lock());
-        let mut current_branches = HashSet::new();
+        let mut landed_commits_by_branch = HashMap::new();
         let mut tasks = Vec::new();
         for &head in heads {
             let mut target_branch = read_info(&self.store, head)?.branch;
             if !self.is_protected(&target_branch)? {
                 DEFAULT_BRANCH.clone_into(&mut target_branch);
             }
-            let walk = walks.entry(target_branch.clone()).or_default();
-            if current_branches.insert(target_branch.clone()) {
-                walk.set_tip(&self.store, self.find_tip(&target_branch)?)?;
-            }
-            let (commits, base) = walk.split_history(&self.store, head)?;
+            let landed_commits = match landed_commits_by_branch.entry(target_branch.clone()) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(AncestorSet::new(
+                    &self.store,
+                    self.find_tip(&target_branch)?,
+                )?),
+            };
+            let (commits, base) = split_history(&self.store, landed_commits, head)?;
             tasks.push(Task {
                 target_branch,
                 commits,
                 base,
             });
-        }
-        if walks.values().map(|walk| walk.ids.len()).sum::<usize>() <= MAX_CACHED_COMMIT_COUNT {
-            *self.landed_commits.0.lock() = walks;
         }
         Ok(tasks)
     }
@@ -164,6 +104,7 @@ impl LocalQueries {
         query: &HeadsQuery,
         mut cursor: HeadsCursor,
         limit: usize,
+        deadline: Instant,
     ) -> ApiResult<HeadsPage> {
         if self.store.is_scoped() {
             let message =
@@ -191,7 +132,8 @@ impl LocalQueries {
             page.next_cursor = batch.next_cursor;
             let is_full = page.leaves.len() == limit
                 || page_bytes >= MAX_PAGE_BYTES
-                || examined_count >= MAX_PAGE_SIZE;
+                || examined_count >= MAX_PAGE_SIZE
+                || Instant::now() >= deadline;
             match &page.next_cursor {
                 Some(next_cursor) if !is_full => cursor = HeadsCursor::decode(next_cursor)?,
                 _ => return Ok(page),

@@ -436,3 +436,20 @@ fn a_prefix_counts_deferred_manifests_too() {
         "{error}"
     );
 }
+
+#[test]
+fn a_page_of_tasks_ends_at_its_deadline_with_a_cursor() {
+    let mut node = Node::new();
+    let heads = Vec::from_iter((0..600).map(|index| build_empty_manifest("task", &[], index)));
+    node.add_manifests(&heads);
+    let query = HeadsQuery {
+        path: Some("absent".to_owned()),
+        ..HeadsQuery::default()
+    };
+    let has_cursor = |timeout_seconds| {
+        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(timeout_seconds);
+        let page = (node.queries).read_tasks_page(&query, Default::default(), 1000, deadline);
+        page.unwrap().next_cursor.is_some()
+    };
+    assert_eq!([0, 3600].map(has_cursor), [true, false]);
+}

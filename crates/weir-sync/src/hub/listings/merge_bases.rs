@@ -5,11 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 
 use lru::LruCache;
 use weir_format::Id;
-use weir_history::LandingIndex;
 use weir_store::StoreError;
 use weir_store::disk::{Cancellation, Interruption};
 
@@ -65,7 +63,6 @@ impl MergeBaseQueries {
     pub(super) fn begin_query(
         &mut self,
         replica: &mut Replica,
-        landing_index: &Arc<LandingIndex>,
         requester: Requester,
         mut heads: Heads,
         is_optional: bool,
@@ -78,17 +75,12 @@ impl MergeBaseQueries {
         let query = self.running.entry(heads).or_default();
         query.requesters.push((requester, is_optional));
         if !has_job {
-            self.spawn_job(replica, landing_index, heads);
+            self.spawn_job(replica, heads);
         }
         None
     }
 
-    fn spawn_job(
-        &mut self,
-        replica: &mut Replica,
-        landing_index: &Arc<LandingIndex>,
-        heads: Heads,
-    ) {
+    fn spawn_job(&mut self, replica: &mut Replica, heads: Heads) {
         let query = self.running.get_mut(&heads).expect("the query is running");
         (query.cancellation, query.was_abandoned) = (Cancellation::default(), false);
         let is_optional = query.requesters.iter().all(|&(_, is_optional)| is_optional);
@@ -96,9 +88,9 @@ impl MergeBaseQueries {
             Some(_) => (JobClass::LongQuery, u64::MAX),
             None => (JobClass::Query, replica.tuning.max_short_query_lookup_count),
         };
-        let (cancellation, landing_index) = (query.cancellation.clone(), landing_index.clone());
+        let cancellation = query.cancellation.clone();
         let mut job = replica.create_job(move |store| {
-            let read = || run_query(store, &landing_index, ListingQuery::MergeBases(heads));
+            let read = || run_query(store, ListingQuery::MergeBases(heads));
             HubOutput::MergeBasesFound(MergeBaseResult {
                 heads,
                 result: cancellation.run_reads(max_lookup_count, read),
@@ -138,7 +130,6 @@ impl MergeBaseQueries {
     pub(super) fn finish_job(
         &mut self,
         replica: &mut Replica,
-        landing_index: &Arc<LandingIndex>,
         output: MergeBaseResult,
     ) -> Option<Answer> {
         let heads = output.heads;
@@ -169,7 +160,7 @@ impl MergeBaseQueries {
         }
         if !query.requesters.is_empty() {
             self.running.insert(heads, query);
-            self.spawn_job(replica, landing_index, heads);
+            self.spawn_job(replica, heads);
         }
         None
     }

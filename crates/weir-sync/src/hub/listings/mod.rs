@@ -5,10 +5,8 @@ mod queries;
 mod waiting;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use weir_format::{Id, VersionVector};
-use weir_history::LandingIndex;
 use weir_store::{Store, StoreError};
 
 use self::merge_bases::MergeBaseQueries;
@@ -28,7 +26,6 @@ pub(super) struct Listings {
     held: VecDeque<HeldReply>,
     /// The ordinal up to which the timeline is known to be durable on two hubs.
     stable_ordinal: u64,
-    landing_index: Arc<LandingIndex>,
 }
 
 /// The recipient of a reply.
@@ -46,15 +43,10 @@ struct HeldReply {
     message: Message,
 }
 
-fn spawn_query(
-    replica: &mut Replica,
-    landing_index: Arc<LandingIndex>,
-    query: ListingQuery,
-    requesters: Vec<Requester>,
-) {
+fn spawn_query(replica: &mut Replica, query: ListingQuery, requesters: Vec<Requester>) {
     let connections = Vec::from_iter(requesters.iter().map(|requester| requester.connection));
     let work = move |store: &Store| {
-        let result = run_query(store, &landing_index, query);
+        let result = run_query(store, query);
         HubOutput::Listed { requesters, result }.into()
     };
     match connections[..] {
@@ -101,7 +93,7 @@ impl Listings {
             }
             query => {
                 let is_timeline = matches!(query, ListingQuery::Timeline { .. });
-                spawn_query(replica, self.landing_index.clone(), query, vec![requester]);
+                spawn_query(replica, query, vec![requester]);
                 is_timeline && self.waiting.remove(id)
             }
         };
@@ -118,17 +110,16 @@ impl Listings {
         heads: [Id; 2],
         is_optional: bool,
     ) {
-        let index = &self.landing_index;
         if replica.begin_reply(requester.connection)
             && let Some((requesters, result)) =
-                (self.merge_bases).begin_query(replica, index, requester, heads, is_optional)
+                (self.merge_bases).begin_query(replica, requester, heads, is_optional)
         {
             self.finish_listing(replica, &requesters, &result);
         }
     }
 
     pub(super) fn finish_merge_base_job(&mut self, replica: &mut Replica, output: MergeBaseResult) {
-        let answer = (self.merge_bases).finish_job(replica, &self.landing_index, output);
+        let answer = (self.merge_bases).finish_job(replica, output);
         if let Some((requesters, result)) = answer {
             self.finish_listing(replica, &requesters, &result);
         }
@@ -160,7 +151,7 @@ impl Listings {
 
     pub(super) fn poll(&mut self, replica: &mut Replica) {
         for (query, requesters) in self.waiting.take_due(replica) {
-            spawn_query(replica, self.landing_index.clone(), query, requesters);
+            spawn_query(replica, query, requesters);
         }
         self.send_stable_replies(replica);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use weir_format::Id;
 use weir_format::limits::MAX_MESSAGE_REFERENCE_COUNT;
-use weir_history::{History, HistoryError, LandingIndex, MAX_COMPARED_CLOSED_HEAD_COUNT};
+use weir_history::{History, HistoryError, MAX_COMPARED_CLOSED_HEAD_COUNT};
 use weir_protocol::find_depth;
 use weir_store::{Head, HeadQuery, ManifestInfo, Store, StoreError};
 
@@ -16,11 +16,7 @@ use crate::{BranchRule, Listing, ListingQuery};
 const PAGE_SIZE: usize = 4096;
 
 /// Answers `query`. It blocks on the disk.
-pub(super) fn run_query(
-    store: &Store,
-    landing_index: &LandingIndex,
-    query: ListingQuery,
-) -> Result<Listing, StoreError> {
+pub(super) fn run_query(store: &Store, query: ListingQuery) -> Result<Listing, StoreError> {
     // Retirements are read first, so that the rest of the answer covers the children that caused them.
     let mut retired_heads = Vec::new();
     if let ListingQuery::Timeline {
@@ -46,7 +42,7 @@ pub(super) fn run_query(
         ListingQuery::Ancestors { roots, limit } => {
             list_ancestors(store, roots, PAGE_SIZE.min(limit as usize))?
         }
-        ListingQuery::MergeBases(heads) => list_merge_bases(store, landing_index, heads)?,
+        ListingQuery::MergeBases(heads) => list_merge_bases(store, heads)?,
     };
     listing.retired_heads.append(&mut retired_heads);
     Ok(listing)
@@ -178,14 +174,10 @@ fn list_timeline(store: &Store, rules: &[BranchRule], cursor: u64) -> Result<Lis
     Ok(listing)
 }
 
-fn list_merge_bases(
-    store: &Store,
-    landing_index: &LandingIndex,
-    [left, right]: [Id; 2],
-) -> Result<Listing, StoreError> {
+fn list_merge_bases(store: &Store, [left, right]: [Id; 2]) -> Result<Listing, StoreError> {
     let mut listing = Listing::default();
     let history = History::new(Arc::new(store.clone()));
-    match landing_index.find_merge_bases(&history, left, right) {
+    match history.find_merge_bases(left, right) {
         Ok(bases) => listing.entries = bases.into_iter().map(|id| (id, 1)).collect(),
         Err(HistoryError::NotVisible(id)) => listing.last_id = Some(id),
         Err(error) => return Err(convert_history_error(error)),

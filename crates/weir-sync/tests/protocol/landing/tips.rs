@@ -246,3 +246,22 @@ fn assert_restores_raise_epoch(restored_hubs: &[&str]) {
     }));
     assert!(epochs.is_sorted_by(|a, b| a < b), "{epochs:?}");
 }
+
+#[test]
+fn hubs_and_full_leaves_index_each_tip_also_after_a_restart() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    cluster.start_leaf("leaf", "hub-b");
+    let source = cluster.push_task("hub-a", root);
+    let (landing, _) = cluster.land("hub-a", source);
+    let is_indexed = |cluster: &Cluster, node| {
+        let mainline = cluster.get_store(node).find_mainline(landing);
+        mainline.unwrap().is_some()
+    };
+    let nodes = ["hub-a", "hub-b", "hub-c", "leaf"];
+    cluster.wait_until(|cluster| nodes.iter().all(|node| is_indexed(cluster, node)));
+    for node in nodes {
+        cluster.network.kill(node);
+    }
+    cluster.start_hub("hub-c");
+    cluster.wait_until(|cluster| is_indexed(cluster, "hub-c"));
+}
