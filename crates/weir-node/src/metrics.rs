@@ -432,7 +432,7 @@ impl Snapshot {
         encode_latencies(
             encoder,
             "landing_seconds",
-            "Time from the arrival of a landing request to its outcome",
+            "Time from the arrival of a request to its outcome, for landings that moved a tip",
             &counters.landing_histogram,
             counters.landing_microseconds,
         )

@@ -121,9 +121,9 @@ pub struct Counters {
     pub conflicted_landing_count: u64,
     /// Landings that were invalid.
     pub refused_landing_count: u64,
-    /// The sum of the times from the request of each of those landings to its outcome.
+    /// The sum of the times from the request to the outcome, of each landing that moved a tip.
     pub landing_microseconds: u64,
-    /// Those landings by latency, in the buckets of `acknowledgement_histogram`.
+    /// The same landings by latency, in the buckets of `acknowledgement_histogram`.
     pub landing_histogram: [u64; 16],
     /// Connections that this node ended with an error.
     pub refused_connection_count: u64,
@@ -162,8 +162,15 @@ impl Counters {
             LandingOutcome::Conflicted { .. } => self.conflicted_landing_count += 1,
             LandingOutcome::Refused { .. } => self.refused_landing_count += 1,
         }
-        self.landing_microseconds += latency.as_micros() as u64;
-        add_to_histogram(&mut self.landing_histogram, latency);
+        // A client that waits for a check repeats its request many times a second, and those answers move no tip.
+        if let LandingOutcome::Landed {
+            already_landed: false,
+            ..
+        } = outcome
+        {
+            self.landing_microseconds += latency.as_micros() as u64;
+            add_to_histogram(&mut self.landing_histogram, latency);
+        }
     }
 }
 

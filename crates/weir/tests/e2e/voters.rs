@@ -171,6 +171,36 @@ fn status_page_and_metrics_name_the_leader_and_count_landings() {
 }
 
 #[test]
+fn refused_and_repeated_requests_do_not_count_as_landings() {
+    let fixture = Fixture::start(2);
+    let (agent, cluster) = (&fixture.agent, &fixture.cluster);
+    let land = |source: &Value| {
+        let request = serde_json::json!({"source": source, "branch": "main"});
+        Api::connect(cluster, "hub-1").post_json("/v1/landings", &request)
+    };
+    land(&agent.run_json(&["show"])["id"]).expect_json();
+    cluster
+        .run_admin_command(&["branch", "protect", "main", "--require-check", "unit"])
+        .expect_json();
+    agent.run_json(&["checkout", "main", "--new-branch", "unchecked"]);
+    agent.write_file("unchecked", "text");
+    assert_ne!(
+        land(&agent.run_json(&["commit", "-m", "Work", "--push"])["id"]).status,
+        200
+    );
+    let mut count = 0;
+    for name in ["hub-1", "hub-2"] {
+        let metrics = Api::connect(cluster, name).get("/metrics").expect_bytes();
+        let metrics = String::from_utf8(metrics).unwrap();
+        let value = metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("weir_landing_seconds_count "));
+        count += value.unwrap().parse::<u64>().unwrap();
+    }
+    assert_eq!(count, 2);
+}
+
+#[test]
 fn rolling_restart_lands_at_every_step() {
     let fixture = Fixture::start(3);
     let mut processes = Vec::new();
