@@ -56,7 +56,7 @@ struct Arguments {
 enum Benchmark {
     /// Run the fleet workload: scoped leaves that hand off and land tasks while main moves
     #[command(subcommand)]
-    Fleet(crate::fleet::Command),
+    Fleet(Box<crate::fleet::Command>),
     /// Measure what scoped leaves cost while main moves: hub CPU, growth, waits and clones
     Following(following::Arguments),
     /// Measure the handoff between full replicas, for a comparison with early commits
@@ -152,7 +152,7 @@ fn main() -> Result<()> {
                 .transpose()?;
             print_small_pushes(&cluster.get_client_config(), &load)
         }
-        Benchmark::Fleet(command) => crate::fleet::run(command),
+        Benchmark::Fleet(command) => crate::fleet::run(*command),
         Benchmark::Following(arguments) => following::run(arguments),
         Benchmark::LandingLoop(arguments) => landing_loop::run(arguments),
         Benchmark::LandingThroughput(arguments) => landing_throughput::run(arguments),

@@ -189,6 +189,33 @@ fn plain_fleet_passes_its_checks() {
 }
 
 #[test]
+fn old_tasks_and_steps_are_checked_and_reported_on_their_own() {
+    let options = "--no-cgroups --duration 8 --search-share 0 --sandbox-share 0 --old-landings 120 \
+        --old-task-share 0.5 --step-factors 0.5,2 --step-seconds 4";
+    let benchmark = Benchmark::new();
+    let (document, _) =
+        benchmark.read_report(&mut benchmark.build_command(&[SMALL_FLEET, options]));
+    let report = &document["report"];
+    assert_eq!(report["failures"], serde_json::json!([]));
+    assert!(report["measures"]["old_handoff_ms"]["max"].is_number());
+    let counts = [0, 1].map(|index| report["steps"][index]["handoff_ms"]["count"].as_u64());
+    assert!(Some(0) < counts[0] && counts[0] < counts[1], "{counts:?}");
+}
+
+#[test]
+fn record_is_written_at_the_deadline_with_unfinished_handoffs_as_failures() {
+    let benchmark = Benchmark::new();
+    let mut command = benchmark.build_command(&[SMALL_FLEET, PLANTED_FLEET, "--drain-seconds 1"]);
+    let output = benchmark.run_command(command.args(["--receiver-command", "sleep 300"]));
+    let text = String::from_utf8(output.stdout).unwrap();
+    let document: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+    let report = &document["report"];
+    let handoff = &report["measures"]["handoff_ms"];
+    assert!(handoff["count"].as_u64() > Some(0) && handoff["p50"].is_null());
+    assert!(report["failure_count"].as_u64() >= handoff["count"].as_u64());
+}
+
+#[test]
 fn shared_fleet_runs_in_cgroups_and_removes_them() {
     if !has_privileges() {
         return;

@@ -13,6 +13,7 @@ use weir_node::ClientConfig;
 use super::agent::{Agent, PushKind};
 use super::checker::check_records;
 use super::leaves::{LeafOptions, Leaves};
+use super::old_tasks::OldTips;
 use super::record::{Clock, MachineRecord, Recorder, group_samples};
 use super::socket::SocketClient;
 use super::stopwatch::Stopwatch;
@@ -80,6 +81,7 @@ impl Deployment {
     fn create_agents<'a>(
         &self,
         tree: &'a TaskTree,
+        old_tips: &'a OldTips,
         recorder: &'a Recorder,
     ) -> [Agent<'a>; HUB_COUNT] {
         std::array::from_fn(|index| Agent {
@@ -91,6 +93,7 @@ impl Deployment {
             resolution_duration: Duration::ZERO,
             client: self.leaves.create_client(index),
             tree,
+            old_tips,
             recorder,
         })
     }
@@ -147,7 +150,9 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
         Deployment::start(parent_directory, Some(&history), options)?,
     ];
     let recorders = [(); 2].map(|()| Recorder::new(arguments.clock));
-    let mut agents = [0, 1].map(|index| deployments[index].create_agents(&tree, &recorders[index]));
+    let old_tips = OldTips::default();
+    let mut agents =
+        [0, 1].map(|index| deployments[index].create_agents(&tree, &old_tips, &recorders[index]));
     let mut round = 0;
     while recorders[0].start_time.elapsed().as_secs_f64() < arguments.clock.duration {
         let first_index = (round / ROUNDS_PER_CLONE) as usize % 2;

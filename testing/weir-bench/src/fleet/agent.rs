@@ -7,6 +7,7 @@ use rand::Rng;
 use serde_json::{Value, json};
 use weir_format::Id;
 
+use super::old_tasks::{OLD_BRANCH_PREFIX, OldTips};
 use super::record::Recorder;
 use super::socket::{Conflicts, SocketClient};
 use super::stopwatch::Stopwatch;
@@ -37,6 +38,7 @@ pub(super) struct Agent<'a> {
     pub(super) resolution_duration: Duration,
     pub(super) client: SocketClient,
     pub(super) tree: &'a TaskTree,
+    pub(super) old_tips: &'a OldTips,
     pub(super) recorder: &'a Recorder,
 }
 
@@ -60,10 +62,16 @@ impl Agent<'_> {
             }
             None => {
                 let start_time = Instant::now();
-                let branch = generate_branch_name(random);
-                let base = self.check_out_main(&branch);
+                let mut branch = generate_branch_name(random);
+                let old_tip = self.old_tips.choose_fork_point(random);
+                let mut name = "task_start";
+                if old_tip.is_some() {
+                    branch.insert_str(0, OLD_BRANCH_PREFIX);
+                    name = "old_task_start";
+                }
+                let base = self.check_out_main(&branch, old_tip, name);
                 self.recorder
-                    .add_latency("task_start_ms", start_time, &base);
+                    .add_latency(&format!("{name}_ms"), start_time, &base);
                 stopwatch.skip_interval();
                 let plan = if is_large {
                     TaskPlan::generate_large(self.tree, random)
@@ -100,14 +108,16 @@ impl Agent<'_> {
         }
     }
 
-    fn check_out_main(&mut self, branch: &str) -> Result<Id> {
+    /// Starts `branch` at `old_tip`, or else at the tip, and records the stages as those of `name`.
+    fn check_out_main(&mut self, branch: &str, old_tip: Option<Id>, name: &str) -> Result<Id> {
         let time = Instant::now();
         self.pull()?;
+        let revision = old_tip.map_or("main".to_owned(), |id| id.to_string());
         let result = self.client.run(
             "checkout",
-            json!({"revision": "main", "new_branch": branch, "force": self.has_failed}),
+            json!({"revision": revision, "new_branch": branch, "force": self.has_failed}),
         )?;
-        self.recorder.add_stages("task_start", time, &result);
+        self.recorder.add_stages(name, time, &result);
         get_id(&result, "id")
     }
 

@@ -17,7 +17,7 @@ use weir_node::ClientConfig;
 
 use super::leaves::{LeafOptions, Leaves};
 use super::machine::{LoadOptions, run_machine};
-use super::record::MachineRecord;
+use super::old_tasks::add_landings;
 use super::report::build_report;
 use super::soak::{WireLoad, run_beside_wire_agents};
 use super::{print_json, push_tree};
@@ -51,6 +51,9 @@ pub(crate) struct Arguments {
     /// Seconds of load before --duration, in which the trees fall behind main. They are checked, and not measured
     #[arg(long, default_value_t = 60.0)]
     warm_up: f64,
+    /// First add this many landings, such as 60000. --old-task-share of the tasks then fork from the older five sixths
+    #[arg(long, conflicts_with = "old_tips")]
+    old_landings: Option<usize>,
     #[command(flatten)]
     limits: MachineLimits,
     #[command(flatten)]
@@ -116,6 +119,15 @@ fn run_worker(arguments: &Arguments, directory: &Path) -> Result<()> {
     let cluster = LocalCluster::start(&Weir::find()?, &cluster_directory, arguments.hubs)?;
     let client_config = cluster.get_client_config();
     push_tree(&client_config, arguments.leaves.tree)?;
+    let mut load = arguments.load.clone();
+    if let Some(count) = arguments.old_landings {
+        let tips = add_landings(&client_config, arguments.leaves.tree, count, load.seed)?;
+        let path = load
+            .old_tasks
+            .old_tips
+            .insert(directory.join("old-tips.json"));
+        std::fs::write(path, serde_json::to_vec(&tips)?)?;
+    }
     let get_machine_directory = |index| directory.join(format!("machine-{index}"));
     for (index, (machine, cgroup)) in machines.iter_mut().zip(partition.cgroups).enumerate() {
         let mut leaves = arguments.leaves;
@@ -135,7 +147,6 @@ fn run_worker(arguments: &Arguments, directory: &Path) -> Result<()> {
     let setup_seconds = start_time.elapsed().as_secs();
     eprintln!("set up in {setup_seconds} s");
 
-    let mut load = arguments.load.clone();
     load.clock.duration += arguments.warm_up;
     load.rate *= agent_count as f64 / arguments.fleet_agents as f64;
     let wire_load = WireLoad {
@@ -143,14 +154,16 @@ fn run_worker(arguments: &Arguments, directory: &Path) -> Result<()> {
         max_task_file_count: usize::MAX,
         landing_share: load.landing_share,
         large_landing_share: load.large_landing_share,
+        schedule: load.schedule.clone(),
     };
     let mut outcome = run_beside_wire_agents(
         &ClientConfig::load(&client_config)?,
         arguments.leaves.tree,
-        &load,
+        (load.clock, load.seed),
         wire_load,
         &Vec::from_iter((1..=arguments.hubs).map(|number| get_hub_path(number, "pid"))),
-        |load| {
+        |clock| {
+            let load = &load.with_clock(clock);
             for machine in &mut machines {
                 machine.send(&(load, &addresses))?;
             }
@@ -244,7 +257,11 @@ pub(super) fn run_machine_process() -> Result<()> {
     print_json(&listener.local_addr()?.to_string())?;
 
     let (load, addresses): (LoadOptions, Vec<String>) = read_message(input)?;
-    let record: MachineRecord = run_machine(&leaves, &load, &listener, &addresses)?;
-    leaves.stop_processes()?;
-    print_json(&record)
+    run_machine(&leaves, &load, &listener, &addresses, |record| {
+        // At a deadline the daemons may be busy for long, and the supervisor ends them.
+        if load.schedule.drain_seconds.is_none() {
+            leaves.stop_processes()?;
+        }
+        print_json(&record)
+    })
 }

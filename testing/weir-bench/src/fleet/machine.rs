@@ -1,13 +1,16 @@
 //! One machine's share of the load. Both ends of a handoff are timed on the sender's clock.
 
+use std::collections::BTreeMap;
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rayon::prelude::*;
@@ -19,12 +22,13 @@ use super::breakdown::HandoffTrace;
 use super::git_status::read_git_status;
 use super::leaves::Leaves;
 use super::machine_usage::{NEW_TREES, measure_calibration_ms};
+use super::old_tasks::{OLD_BRANCH_PREFIX, OldTaskOptions};
 use super::peer::{Peer, configure_stream, receive_message, send_message};
 use super::pool::AgentPool;
-use super::record::{Clock, MachineRecord, Recorder};
+use super::record::{Clock, MachineRecord, Recorder, Schedule};
 use super::stopwatch::{Stopwatch, sum_stages};
 use super::task::Task;
-use crate::workload::{generate_arrivals, make_random};
+use crate::workload::make_random;
 
 /// A machine hands off to those whose indexes are greater by these.
 const PEER_OFFSETS: [usize; 4] = [1, 2, 7, 29];
@@ -43,6 +47,10 @@ pub(crate) struct LoadOptions {
     pub(super) rate: f64,
     #[command(flatten)]
     pub(super) clock: Clock,
+    #[command(flatten)]
+    pub(super) schedule: Schedule,
+    #[command(flatten)]
+    pub(super) old_tasks: OldTaskOptions,
     /// The mean seconds that an agent takes to resolve a conflict
     #[arg(long, default_value_t = 20.0)]
     resolution_seconds: f64,
@@ -72,6 +80,15 @@ pub(crate) struct LoadOptions {
     pub(super) seed: u64,
 }
 
+impl LoadOptions {
+    pub(super) fn with_clock(&self, clock: Clock) -> Self {
+        Self {
+            clock,
+            ..self.clone()
+        }
+    }
+}
+
 /// An acknowledged commit. The receiver answers with a [`Receipt`], or with an error.
 #[derive(Serialize, Deserialize)]
 struct Handoff {
@@ -97,6 +114,8 @@ struct Machine<'a> {
     recorder: &'a Recorder,
     pool: AgentPool<'a>,
     calibration_ms: f64,
+    /// The measure of each push that has not ended, by its scheduled time.
+    unfinished_pushes: Mutex<BTreeMap<Instant, &'static str>>,
 }
 
 /// Listens on the port of this machine's element of `addresses`.
@@ -108,17 +127,21 @@ pub(super) fn bind_listener(leaves: &Leaves, addresses: &[String]) -> Result<Tcp
     Ok(TcpListener::bind(format!("0.0.0.0:{port}"))?)
 }
 
-/// Runs the load, and serves handoffs on `listener` until the machines at `addresses` have finished.
+/// Runs the load, and serves handoffs on `listener` until the machines at `addresses` have finished. Calls
+/// `write_record` once: at the end, or at the deadline of `load`, after which the remaining work still drains.
 pub(super) fn run_machine(
     leaves: &Leaves,
     load: &LoadOptions,
     listener: &TcpListener,
     addresses: &[String],
-) -> Result<MachineRecord> {
+    write_record: impl FnOnce(MachineRecord) -> Result<()> + Send,
+) -> Result<()> {
+    let old_tips = load.old_tasks.load_old_tips()?;
     let machine_index = leaves.options.machine_index;
     let tree = leaves.options.tree.build_tree()?;
     let calibration_ms = measure_calibration_ms();
     let recorder = Recorder::new(load.clock);
+    recorder.lock().steps = load.schedule.steps.list_steps(load.clock.duration);
     // An absent machine is a failure of the run, and must not keep its senders from starting.
     let connect_to_peer = |offset: usize| {
         let index = (machine_index + offset) % addresses.len();
@@ -139,6 +162,7 @@ pub(super) fn run_machine(
         resolution_duration: Duration::from_secs_f64(load.resolution_seconds),
         client: leaves.create_client(index),
         tree: &tree,
+        old_tips: &old_tips,
         recorder: &recorder,
     });
     let machine = Machine {
@@ -147,33 +171,69 @@ pub(super) fn run_machine(
         recorder: &recorder,
         pool: AgentPool::new(agents.collect()),
         calibration_ms,
+        unfinished_pushes: Mutex::default(),
     };
     for &duration_ms in &leaves.clone_durations_ms {
         recorder.add_sample("clone_ms", recorder.start_time, duration_ms);
     }
-    let start_bytes = leaves.measure_leaf_bytes();
-    machine.run(listener, peers, addresses.len())?;
-    for (root, end) in leaves.measure_leaf_bytes() {
-        // A leaf that a new sandbox has cloned has no sample.
-        let Some(&start) = start_bytes.get(&root) else {
-            continue;
-        };
-        let gigabytes_per_day =
-            (end as f64 - start as f64) / 1e9 * SECONDS_PER_DAY / load.clock.duration;
-        recorder.add_sample(
-            "leaf_growth_gb_per_day",
-            recorder.start_time + Duration::from_secs_f64(load.clock.duration),
-            gigabytes_per_day,
-        );
-    }
-    if leaves.options.has_git() {
-        machine.check_statuses_of_edits();
-    }
-    drop(machine);
-    Ok(recorder.finish())
+    thread::scope(|scope| {
+        let (end_sender, end_receiver) = mpsc::channel::<()>();
+        let machine = &machine;
+        let writer = scope.spawn(move || write_record(machine.wait_for_record(&end_receiver)));
+        let result = machine.run_and_check(listener, peers, addresses.len());
+        drop(end_sender);
+        result.and(writer.join().expect("writing the record does not panic"))
+    })
 }
 
 impl Machine<'_> {
+    /// Takes the record when the sender of `end_receiver` is dropped, or at the deadline.
+    fn wait_for_record(&self, end_receiver: &mpsc::Receiver<()>) -> MachineRecord {
+        let deadline = self.recorder.get_deadline(&self.load.schedule);
+        let timeout = deadline.map_or(Duration::MAX, |time| {
+            time.saturating_duration_since(Instant::now())
+        });
+        let has_timed_out = end_receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout);
+        let unfinished_pushes = self.unfinished_pushes.lock();
+        for (&time, name) in unfinished_pushes.iter() {
+            self.recorder
+                .add_sample(&format!("{name}_ms"), time, f64::INFINITY);
+            self.recorder
+                .add_failure(name, &anyhow!("it had not ended after --drain-seconds"));
+        }
+        if has_timed_out && unfinished_pushes.is_empty() {
+            eprintln!("the checks after the load had not ended after --drain-seconds");
+        }
+        std::mem::take(&mut self.recorder.lock())
+    }
+
+    fn run_and_check(
+        &self,
+        listener: &TcpListener,
+        peers: Vec<(usize, Peer)>,
+        machine_count: usize,
+    ) -> Result<()> {
+        let (leaves, recorder, duration) = (self.leaves, self.recorder, self.load.clock.duration);
+        let start_bytes = leaves.measure_leaf_bytes();
+        self.run(listener, peers, machine_count)?;
+        for (root, end) in leaves.measure_leaf_bytes() {
+            // A leaf that a new sandbox has cloned has no sample.
+            let Some(&start) = start_bytes.get(&root) else {
+                continue;
+            };
+            let gigabytes_per_day = (end as f64 - start as f64) / 1e9 * SECONDS_PER_DAY / duration;
+            recorder.add_sample(
+                "leaf_growth_gb_per_day",
+                recorder.start_time + Duration::from_secs_f64(duration),
+                gigabytes_per_day,
+            );
+        }
+        if leaves.options.has_git() {
+            self.check_statuses_of_edits();
+        }
+        Ok(())
+    }
+
     fn run(
         &self,
         listener: &TcpListener,
@@ -231,7 +291,11 @@ impl Machine<'_> {
         let mut random = make_random(self.load.seed, self.leaves.options.machine_index as u64);
         let rate = self.load.rate / 60.0 / machine_count as f64;
         thread::scope(|scope| {
-            for offset in generate_arrivals(&mut random, rate, self.load.clock.duration) {
+            for offset in (self.load.schedule.steps).generate_arrivals(
+                &mut random,
+                rate,
+                self.load.clock.duration,
+            ) {
                 let time = self.recorder.start_time + offset;
                 thread::sleep(time.saturating_duration_since(Instant::now()));
                 let mut random = make_random(random.random(), 0);
@@ -250,6 +314,12 @@ impl Machine<'_> {
         };
         let needs_new_sandbox = random.random::<f64>() < load.sandbox_share;
         let should_search = random.random::<f64>() < load.search_share;
+        let name = match kind {
+            PushKind::Land | PushKind::LandLargeTask => "land",
+            _ if needs_new_sandbox => "sandbox_handoff",
+            _ => "handoff",
+        };
+        self.unfinished_pushes.lock().insert(time, name);
         let mut stopwatch = Stopwatch::new(time);
         let handoff = self.pool.use_agent(
             random,
@@ -266,15 +336,19 @@ impl Machine<'_> {
                 }))
             },
         );
-        let Some(handoff) = handoff.transpose() else {
+        let is_old = matches!(&handoff, Ok(Some(handoff)) if handoff.task.branch.starts_with(OLD_BRANCH_PREFIX));
+        let result =
+            (handoff.transpose()).map(|handoff| self.send_handoff(peers, &handoff?, random));
+        // The record has each push either as a sample or as unfinished.
+        let mut unfinished_pushes = self.unfinished_pushes.lock();
+        unfinished_pushes.remove(&time);
+        let Some(result) = result else {
             return;
         };
-        let result = handoff.and_then(|handoff| self.send_handoff(peers, &handoff, random));
-        let name = match (kind, &result) {
-            (PushKind::Land | PushKind::LandLargeTask, _) => "land",
-            _ if needs_new_sandbox => "sandbox_handoff",
-            (_, Ok(receipt)) if receipt.was_idle => "idle_handoff",
-            _ => "handoff",
+        let name = match &result {
+            _ if is_old => "old_handoff",
+            Ok(receipt) if receipt.was_idle && name == "handoff" => "idle_handoff",
+            _ => name,
         };
         self.record_handoff(name, stopwatch, result);
     }

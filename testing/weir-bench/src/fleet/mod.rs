@@ -16,6 +16,7 @@ mod machine;
 mod machine_usage;
 mod mainline;
 mod many_leaves;
+mod old_tasks;
 mod overload;
 mod peer;
 mod pool;
@@ -25,6 +26,7 @@ mod report;
 mod search;
 mod soak;
 mod socket;
+mod steps;
 mod stopwatch;
 mod task;
 mod wire_agents;
@@ -102,6 +104,18 @@ pub(crate) enum Command {
         #[command(flatten)]
         tree: TreeOptions,
     },
+    /// For old tasks, once after step 1: land tasks from wire clients, and print the tips for `run --old-tips`
+    AddLandings {
+        client_config: PathBuf,
+        #[command(flatten)]
+        tree: TreeOptions,
+        /// The printed tips are from a sixth of this to this many landings old
+        #[arg(long, default_value_t = 60_000)]
+        landings: usize,
+        /// The seed of the tasks
+        #[arg(long)]
+        seed: u64,
+    },
     /// Step 2, on each agents' machine: clone its leaves into DIRECTORY
     Clone {
         client_config: PathBuf,
@@ -177,6 +191,17 @@ pub(crate) fn run(command: Command) -> Result<()> {
             client_config,
             tree,
         } => push_tree(&client_config, tree),
+        Command::AddLandings {
+            client_config,
+            tree,
+            landings,
+            seed,
+        } => print_json(&old_tasks::add_landings(
+            &client_config,
+            tree,
+            landings,
+            seed,
+        )?),
         Command::Clone {
             client_config,
             directory,
@@ -198,9 +223,11 @@ pub(crate) fn run(command: Command) -> Result<()> {
             leaves.start_processes()?;
             leaves.prepare_agents(load.idle_agents)?;
             let listener = bind_listener(&leaves, &machines)?;
-            let record = run_machine(&leaves, &load, &listener, &machines);
-            leaves.save()?;
-            print_json(&record?)
+            let result = run_machine(&leaves, &load, &listener, &machines, |record| {
+                leaves.save()?;
+                print_json(&record)
+            });
+            leaves.save().and(result)
         }
         Command::Converge { directory, clock } => print_json(&convergence::measure_convergence(
             &Leaves::open(&directory)?,

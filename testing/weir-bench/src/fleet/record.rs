@@ -14,6 +14,7 @@ use super::breakdown::HandoffTrace;
 use super::git_status::GitStatus;
 use super::machine_usage::{COUNTER_NAMES, MachineUsage};
 use super::search::SearchResult;
+use super::steps::{Step, StepOptions, parse_positive_number};
 use super::stopwatch::list_timings;
 use super::task::Task;
 use crate::statistics::to_milliseconds;
@@ -33,7 +34,25 @@ pub(crate) struct Clock {
     pub(super) duration: f64,
 }
 
+/// When a load starts its pushes, and how long it waits for them.
+#[derive(Args, Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Schedule {
+    #[command(flatten)]
+    pub(super) steps: StepOptions,
+    /// Write the record at most this long after the last push may start. What has not ended by then has failed
+    /// [default: wait for every push]
+    #[arg(long, value_parser = parse_positive_number)]
+    pub(super) drain_seconds: Option<f64>,
+}
+
 impl Clock {
+    pub(super) fn from_duration(duration: f64) -> Self {
+        Self {
+            start_time: None,
+            duration,
+        }
+    }
+
     pub(super) fn fix_start_time(self) -> Self {
         Self {
             start_time: Some(self.start_time.unwrap_or_else(get_unix_time)),
@@ -54,6 +73,9 @@ pub(super) struct MachineRecord {
     start_time: f64,
     /// For each measure, its samples: the scheduled second of the run, and the value, or `None` for a failure.
     samples: BTreeMap<String, Vec<(f32, Option<f32>)>>,
+    /// Empty for a constant load.
+    #[serde(default)]
+    pub(super) steps: Vec<Step>,
     /// Those of the samples `handoff_ms`.
     pub(super) traces: Vec<HandoffTrace>,
     pub(super) checkouts: Vec<Checkout>,
@@ -83,10 +105,22 @@ impl MachineRecord {
                 *second >= 0.0
             });
         }
+        self.steps.retain_mut(|step| {
+            step.start_second = (step.start_second - seconds).max(0.0);
+            step.end_second -= seconds;
+            step.end_second > 0.0
+        });
         self.traces.retain_mut(|trace| {
             trace.second -= seconds as f32;
             trace.second >= 0.0
         });
+    }
+
+    /// Iterates over the scheduled second and the value of each sample of the measures `names`. A failure is infinite.
+    pub(super) fn iterate_samples(&self, names: &[&str]) -> impl Iterator<Item = (f64, f64)> {
+        let samples = names.iter().filter_map(|&name| self.samples.get(name));
+        (samples.flatten())
+            .map(|&(second, value)| (second.into(), value.map_or(f64::INFINITY, f64::from)))
     }
 
     /// Whether `second` of the run is within the 10 s after `window_start`, if that is given.
@@ -150,6 +184,11 @@ impl Recorder {
     /// Returns the time until the last push may start.
     pub(super) fn get_remaining_duration(&self) -> Duration {
         (self.start_time + self.duration).saturating_duration_since(Instant::now())
+    }
+
+    /// Returns the time at which the record must be written, if `schedule` has one.
+    pub(super) fn get_deadline(&self, schedule: &Schedule) -> Option<Instant> {
+        Some(self.start_time + self.duration + Duration::from_secs_f64(schedule.drain_seconds?))
     }
 
     pub(super) fn add_landing(&self, source: Id, id: Id) {

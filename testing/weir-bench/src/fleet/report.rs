@@ -10,14 +10,16 @@ use serde::Serialize;
 use super::breakdown::{Breakdown, build_breakdown};
 use super::record::{MachineRecord, group_samples, list_convergence_latencies};
 use super::soak::{IntervalSummaries, count_failure_kinds, summarize_intervals};
+use super::steps::{StepReport, build_step_reports, print_step_table};
 use crate::statistics::{Summary, summarize_samples};
 
 /// The most failures and violations that a report prints.
 const MAX_EXAMPLE_COUNT: usize = 10;
 const MAX_KIND_COUNT: usize = 30;
 /// The measures of the table, after the stages of the handoff.
-const MAIN_MEASURES: [&str; 10] = [
+const MAIN_MEASURES: [&str; 11] = [
     "handoff_ms",
+    "old_handoff_ms",
     "handoff_to_checkout_ms",
     "search_ms",
     "sandbox_handoff_ms",
@@ -67,6 +69,8 @@ pub(super) struct Report {
     breakdown: Breakdown,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     windows: Vec<Window>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    steps: Vec<StepReport>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     timeline: BTreeMap<String, IntervalSummaries>,
 }
@@ -142,6 +146,7 @@ pub(super) fn build_report(
         windows: (periods.window_start.par_iter())
             .map(|&start_time| build_window(records, start_time))
             .collect(),
+        steps: build_step_reports(records),
         timeline: timeline.collect(),
     }
 }
@@ -221,6 +226,7 @@ impl Report {
                 );
             }
         }
+        print_step_table(&self.steps);
         if let Some(failure) = self.failures.first() {
             println!("first failure: {failure}");
         }

@@ -16,13 +16,14 @@ use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 use serde::Serialize;
 use serde_json::json;
 use tokio::runtime::Runtime;
+use weir_format::Id;
 use weir_node::ClientConfig;
 
 use super::checker::{Model, fetch_mainline, replay_mainline};
 use super::leaves::{LeafOptions, Leaves};
 use super::machine::{LoadOptions, run_machine};
 use super::mainline::MainlineFollower;
-use super::record::{MachineRecord, Recorder, group_samples};
+use super::record::{Clock, MachineRecord, Recorder, Schedule, group_samples};
 use super::wire_agents::{REQUEST_TIMEOUT, WireAgents};
 use super::{TreeOptions, print_json, push_tree, sample_hubs};
 use crate::connection::Connection;
@@ -80,6 +81,8 @@ pub(super) fn run(Arguments { pushes, options }: Arguments) -> Result<()> {
 pub(super) struct Outcome {
     pub(super) records: Vec<MachineRecord>,
     pub(super) violations: Vec<String>,
+    /// The landings of `main`, oldest first.
+    pub(super) tips: Vec<Id>,
 }
 
 impl Outcome {
@@ -169,14 +172,23 @@ pub(super) fn run_mixed_load(
             landing_share: options.load.landing_share,
             // A day's large landings would delete most of the initial files.
             large_landing_share: 0.0,
+            schedule: options.load.schedule.clone(),
         };
         run_beside_wire_agents(
             &ClientConfig::load(&config_path)?,
             options.leaves.tree,
-            &options.load,
+            (options.load.clock, options.load.seed),
             wire_load,
             &pid_files,
-            |load| Ok(vec![run_machine(&leaves, load, &listener, &addresses)?]),
+            |clock| {
+                let load = options.load.with_clock(clock);
+                let mut records = Vec::new();
+                run_machine(&leaves, &load, &listener, &addresses, |record| {
+                    records.push(record);
+                    Ok(())
+                })?;
+                Ok(records)
+            },
             |agents| run_other_load(agents, &config_path, directory.path()),
         )
     });
@@ -204,7 +216,7 @@ fn confine_process(pid_file: &Path, cores: Range<usize>) -> Result<()> {
 }
 
 /// Returns connections that alternate between the hubs, each with a name of its own.
-async fn connect_wire_agents(config: &ClientConfig) -> Result<Vec<Connection>> {
+pub(super) async fn connect_wire_agents(config: &ClientConfig) -> Result<Vec<Connection>> {
     let mut connections = Vec::new();
     for index in 0..WIRE_AGENT_COUNT.div_ceil(config.hubs.len()) {
         for hub in &config.hubs {
@@ -221,6 +233,7 @@ pub(super) struct WireLoad {
     pub(super) max_task_file_count: usize,
     pub(super) landing_share: f64,
     pub(super) large_landing_share: f64,
+    pub(super) schedule: Schedule,
 }
 
 /// Runs the wire clients, `run_machines` and `run_other_load` from one start time, and checks all records.
@@ -228,10 +241,10 @@ pub(super) struct WireLoad {
 pub(super) fn run_beside_wire_agents(
     config: &ClientConfig,
     tree: TreeOptions,
-    load: &LoadOptions,
+    (clock, seed): (Clock, u64),
     wire_load: WireLoad,
     pid_files: &[PathBuf],
-    run_machines: impl FnOnce(&LoadOptions) -> Result<Vec<MachineRecord>> + Send,
+    run_machines: impl FnOnce(Clock) -> Result<Vec<MachineRecord>> + Send,
     run_other_load: impl FnOnce(&Arc<WireAgents>) -> Result<()> + Send,
 ) -> Result<Outcome> {
     let runtime = Runtime::new()?;
@@ -247,12 +260,12 @@ pub(super) fn run_beside_wire_agents(
     let mut follower = MainlineFollower::new(connection.clone());
     follower.apply_landings(&model, earlier_landings)?;
 
-    let mut load = load.clone();
-    load.clock = load.clock.fix_start_time();
+    let clock = clock.fix_start_time();
+    let has_deadline = wire_load.schedule.drain_seconds.is_some();
     let agents = Arc::new(WireAgents {
         tree,
         model,
-        recorder: Recorder::new(load.clock),
+        recorder: Recorder::new(clock),
         max_task_file_count: wire_load.max_task_file_count,
         large_landing_share: wire_load.large_landing_share,
         new_landings: Mutex::default(),
@@ -261,8 +274,9 @@ pub(super) fn run_beside_wire_agents(
         connections,
         wire_load.pushes_per_second,
         wire_load.landing_share,
-        load.clock.duration,
-        !load.seed,
+        clock.duration,
+        wire_load.schedule,
+        !seed,
     );
     // The result is returned only at the end of the real agents' run.
     let tasks = runtime.spawn(async {
@@ -271,8 +285,8 @@ pub(super) fn run_beside_wire_agents(
             .inspect_err(|error| eprintln!("the wire clients have stopped: {error:#}"))
     });
     let mut records = std::thread::scope(|scope| {
-        let hubs = scope.spawn(|| sample_hubs(pid_files, load.clock));
-        let machine = scope.spawn(|| run_machines(&load));
+        let hubs = scope.spawn(|| sample_hubs(pid_files, clock));
+        let machine = scope.spawn(|| run_machines(clock));
         let other_load = scope.spawn(|| run_other_load(&agents));
         loop {
             let has_ended =
@@ -294,7 +308,11 @@ pub(super) fn run_beside_wire_agents(
             match result {
                 Ok(()) if has_ended => break,
                 Ok(()) => {}
-                Err(error) if !has_ended && error.is::<weir_protocol::SyncError>() => {
+                Err(error)
+                    if !has_ended
+                        && (error.is::<weir_protocol::SyncError>()
+                            || has_deadline && error.is::<tokio::time::error::Elapsed>()) =>
+                {
                     agents
                         .recorder
                         .lock()
@@ -318,10 +336,12 @@ pub(super) fn run_beside_wire_agents(
     })?;
     records.push(std::mem::take(&mut *agents.recorder.lock()));
     drop(agents);
+    let tips = Vec::from_iter(follower.landings.iter().map(|landing| landing.id));
     let violations = replay_mainline(tree, &root, follower.landings, &records)?;
     Ok(Outcome {
         records,
         violations,
+        tips,
     })
 }
 

@@ -5,22 +5,22 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
 use tokio::task::JoinSet;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep_until, timeout_at};
 use weir_format::{Id, Record};
 use weir_history::Change;
 use weir_protocol::LandingOutcome;
 
 use super::checker::Model;
-use super::record::Recorder;
+use super::record::{Recorder, Schedule};
 use super::task::{Task, TaskPlan, generate_branch_name};
 use crate::connection::Connection;
 use crate::landing_throughput::task::{commit, to_artifact};
+use crate::workload::make_random;
 use crate::workload::tasks::{TaskTree, list_changes};
-use crate::workload::{generate_arrivals, make_random};
 
 const LANDED_COMMIT_COUNT: usize = 5;
 /// The wire clients land no greater share of their pushes.
@@ -32,7 +32,7 @@ const PUSH_INTERVAL: Duration = Duration::from_millis(50);
 const LARGE_LANDING_PHASE: f64 = 0.375;
 /// A large task that conflicts is replaced, up to this many attempts in all.
 const LARGE_LANDING_ATTEMPT_COUNT: usize = 5;
-/// A request without an answer for this long fails the run.
+/// A request without an answer for this long fails a run that has no deadline.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct WireAgents {
@@ -61,13 +61,19 @@ impl WireAgents {
         pushes_per_second: f64,
         landing_share: f64,
         duration_seconds: f64,
+        schedule: Schedule,
         seed: u64,
     ) -> Result<()> {
         let landing_share = landing_share.min(MAX_LANDING_SHARE);
         let tasks_per_push = 1.0 - landing_share * LANDED_COMMIT_COUNT as f64;
         let tasks_per_landing = (tasks_per_push / landing_share).round() as usize;
         let rate = pushes_per_second * tasks_per_push;
-        let arrivals = generate_arrivals(&mut make_random(seed, u64::MAX), rate, duration_seconds);
+        let arrivals = (schedule.steps).generate_arrivals(
+            &mut make_random(seed, u64::MAX),
+            rate,
+            duration_seconds,
+        );
+        let deadline = self.recorder.get_deadline(&schedule);
         let mut tasks = JoinSet::new();
         for (index, offset) in arrivals.into_iter().enumerate() {
             let time = self.recorder.start_time + offset;
@@ -75,7 +81,7 @@ impl WireAgents {
             let mut random = make_random(seed, index as u64);
             let connection = connections[random.random_range(0..connections.len())].clone();
             let agents = self.clone();
-            tasks.spawn(timeout(REQUEST_TIMEOUT, async move {
+            let task = async move {
                 let should_land = landing_share > 0.0 && index.is_multiple_of(tasks_per_landing);
                 if should_land && agents.is_large_landing(index / tasks_per_landing) {
                     return agents.run_large_task(&connection, &mut random).await;
@@ -83,13 +89,28 @@ impl WireAgents {
                 agents
                     .run_task(&connection, should_land, time, &mut random)
                     .await
-            }));
+            };
+            let task = timeout_at(
+                deadline.unwrap_or(Instant::now() + REQUEST_TIMEOUT).into(),
+                task,
+            );
+            let agents = self.clone();
+            tasks.spawn(async move {
+                match task.await {
+                    Err(_) if deadline.is_some() => {
+                        let error = anyhow!("it had not ended after --drain-seconds");
+                        agents.record_request::<()>("wire.acknowledged_ms", time, Err(error));
+                        Ok(())
+                    }
+                    result => result.context("a task did not end")?,
+                }
+            });
             while let Some(result) = tasks.try_join_next() {
-                result?.context("a task did not end")??;
+                result??;
             }
         }
         while let Some(result) = tasks.join_next().await {
-            result?.context("a task did not end")??;
+            result??;
         }
         Ok(())
     }

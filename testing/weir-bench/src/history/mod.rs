@@ -1,5 +1,6 @@
 //! Baselines, blob deltas, merges and history queries. docs/performance/history.md has the results.
 
+mod ancestry;
 mod baselines;
 mod deltas;
 mod merges;
@@ -26,6 +27,8 @@ pub(crate) struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Compare ways to tell whether the tip contains an old commit
+    Ancestry(ancestry::Arguments),
     /// Compare ways to choose a manifest's baseline
     Baselines(baselines::Arguments),
     /// Compare blob deltas with whole compressed blobs
@@ -46,6 +49,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let source = crate::workload::SourceTree::new(seed, file_count);
     let random = &mut crate::workload::make_random(seed, 1 << 60);
     match command {
+        Command::Ancestry(arguments) => ancestry::run_benchmark(&arguments),
         Command::Baselines(arguments) => baselines::run_benchmark(&arguments, &source, random),
         Command::Deltas => deltas::run_benchmark(&source, random),
         Command::Merges(arguments) => merges::run_benchmark(&arguments, &source, random),
