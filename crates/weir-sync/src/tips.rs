@@ -105,6 +105,7 @@ pub fn list_shown_records(store: &Store) -> Result<Vec<BranchRecord>, StoreError
 
 /// Returns the head of `ledger` that the node of `store` shows. A scoped leaf has only that of the tags.
 pub fn read_ledger_head(store: &Store, ledger: Ledger) -> Result<Option<LedgerHead>, StoreError> {
+    store.require_current_ledger(ledger)?;
     let record = read_branch_record(store, BranchRecord::get_ledger_name(ledger))?;
     Ok(record.and_then(|record| record.get_ledger_head()))
 }

@@ -147,6 +147,20 @@ impl Store {
         }
     }
 
+    /// Replaces the committed heads that the node may have shown before it lost its data, and whose pages it lacks.
+    pub fn set_missing_ledger_heads(&self, heads: Vec<LedgerHead>) {
+        *self.shared.missing_ledger_heads.lock() = heads;
+    }
+
+    /// Fails if [`Self::set_missing_ledger_heads`] has named a head of `ledger`. An answer from an earlier one could be wrong.
+    pub fn require_current_ledger(&self, ledger: Ledger) -> Result<(), StoreError> {
+        let heads = self.shared.missing_ledger_heads.lock();
+        match heads.iter().find(|head| head.ledger == ledger) {
+            Some(head) => Err(StoreError::Damaged(head.reference())),
+            None => Ok(()),
+        }
+    }
+
     /// Fails if a page of the chain is absent, as after a lost log frame. An answer from the rest could be wrong.
     fn require_ledger(&self, head: LedgerHead) -> Result<(), StoreError> {
         if !self.has_closure(head.reference())? {

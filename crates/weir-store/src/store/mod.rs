@@ -61,6 +61,8 @@ pub(crate) struct Shared {
     pub base_cache: BaseCache,
     pub loss: Mutex<Loss>,
     pub blob_senders: Mutex<Vec<Weak<BlobSender>>>,
+    /// See [`Store::set_missing_ledger_heads`].
+    pub missing_ledger_heads: Mutex<Vec<weir_format::LedgerHead>>,
     pub is_disk_full: AtomicBool,
     /// See [`Store::mark_finalized`].
     pub is_finalized: AtomicBool,
@@ -93,6 +95,7 @@ impl Store {
             base_cache: BaseCache::new(options.base_cache_bytes),
             loss: Mutex::default(),
             blob_senders: Mutex::default(),
+            missing_ledger_heads: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             failure: OnceLock::new(),
             options,

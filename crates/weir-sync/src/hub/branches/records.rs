@@ -118,13 +118,21 @@ impl StoredBranchRecords {
     /// Whether the hub shows each record that a peer had stored, as far as its tip is visible here (I11). The
     /// second copy is the hub's own, so this waits for no other hub.
     pub(super) fn has_recovered(&mut self, replica: &Replica) -> bool {
-        self.recovery_records
-            .retain(|record| !self.shown.includes(record));
+        self.prune_recovery_records(replica);
         self.recovery_records.iter().all(|record| {
             record
                 .get_content()
                 .is_some_and(|content| replica.closures.poll_closure(content) == Ok(Some(false)))
         })
+    }
+
+    /// Drops the recovery records that are shown. Queries of a ledger fail while one of its records remains.
+    fn prune_recovery_records(&mut self, replica: &Replica) {
+        self.recovery_records
+            .retain(|record| !self.shown.includes(record));
+        let records = self.recovery_records.iter();
+        let heads = records.filter_map(BranchRecord::get_ledger_head);
+        replica.store.set_missing_ledger_heads(heads.collect());
     }
 
     /// Advances the first stage, and returns the records to announce to the peers.
@@ -138,7 +146,11 @@ impl StoredBranchRecords {
 
     /// Advances the second stage, and returns the records to announce to the clients.
     pub(super) fn advance_shown(&mut self, replica: &mut Replica) -> Vec<BranchRecord> {
-        self.shown.advance(replica)
+        let records = self.shown.advance(replica);
+        if !records.is_empty() && !self.recovery_records.is_empty() {
+            self.prune_recovery_records(replica);
+        }
+        records
     }
 }
 
