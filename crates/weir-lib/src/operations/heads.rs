@@ -5,6 +5,7 @@ use weir_format::escape_path;
 use weir_sync::select_landed_manifests;
 
 use super::branch::{refresh_branch, refresh_tips};
+use super::own_pushers::fill_own_pushers;
 use super::{Access, DEFAULT_BRANCH, Operation};
 use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::tree_state::unlanded::build_hub_context;
@@ -58,7 +59,12 @@ impl Operation for HeadsRequest {
             limit: self.limit,
             cursor: self.cursor.clone(),
         };
-        let heads = self.list_heads(&query, &page, session, context)?;
+        let mut heads = self.list_heads(&query, &page, session, context)?;
+        if self.hub.is_none() {
+            let pushers = (heads.leaves.iter_mut())
+                .filter_map(|head| Some((head.id, &mut head.details.as_mut()?.pushed_by)));
+            fill_own_pushers(pushers, session, context)?;
+        }
         if heads.leaves.is_empty() && heads.next_cursor.is_none() && self.cursor.is_none() {
             session.refuse_patterns(&paths)?;
         }

@@ -9,6 +9,7 @@ use weir_format::{Id, escape_path};
 use self::cursor::LogCursor;
 use self::scoped_range::ScopedRange;
 use super::merge_base::split_range;
+use super::own_pushers::fill_own_pushers;
 use super::{Access, Operation};
 use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::history::revision::resolve_revision;
@@ -150,6 +151,14 @@ impl Operation for LogRequest {
         }
         if page.manifests.is_empty() && self.cursor.is_none() {
             session.refuse_patterns(&paths)?;
+        }
+        if self.hub.is_none() {
+            let manifests = page.manifests.iter_mut();
+            fill_own_pushers(
+                manifests.map(|manifest| (manifest.id, &mut manifest.pushed_by)),
+                session,
+                context,
+            )?;
         }
         page.next_cursor = page.next_cursor.map(|position| {
             let cursor = LogCursor {

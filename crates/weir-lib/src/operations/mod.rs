@@ -27,6 +27,7 @@ pub mod merge_base;
 pub mod merged_files;
 mod new_directory;
 pub(crate) mod outcome;
+mod own_pushers;
 pub mod pause;
 pub mod pull;
 pub mod push;

@@ -5,6 +5,7 @@ use weir_format::Id;
 
 use super::diff::{DiffOptions, DiffPrinter};
 use super::frame_loss::is_full_id;
+use super::own_pushers::fill_own_pushers;
 use super::{Access, Operation};
 use crate::history::revision::{CURRENT_REVISION, resolve_revision};
 use crate::{ApiResult, Context, DiffResult, ErrorCode, ManifestRecord, Session};
@@ -56,6 +57,7 @@ impl Operation for ShowRequest {
         while manifest.git_pointer {
             manifest = describe_revision(&manifest.parents[0].to_string())?;
         }
+        fill_own_pushers([(manifest.id, &mut manifest.pushed_by)], session, context)?;
         let parent_id = match manifest.parents.first() {
             None => None,
             Some(&first_id) => {

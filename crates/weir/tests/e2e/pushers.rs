@@ -158,3 +158,25 @@ fn tag_through_a_lagging_hub_keeps_the_pusher() {
         assert_eq!(wait_for_pusher(&agent, &id, &["--hub", "hub-3"]), "writer");
     }
 }
+
+#[test]
+fn leaf_names_its_own_token_as_soon_as_its_push_has_returned() {
+    let cluster = Cluster::start(2);
+    for (name, options) in [("daemon", &[][..]), ("direct", &["--no-daemon"])] {
+        let agent = cluster.clone_agent(name, options);
+        agent.run_json(&["checkout", "--new-branch", name]);
+        for index in 0..10 {
+            agent.write_file(name, index.to_string());
+            agent.commit_and_push("Change");
+            let pushers = [
+                agent.run_json(&["log"])["manifests"][0]["pushed_by"].take(),
+                agent.run_json(&["show"])["pushed_by"].take(),
+                agent.run_json(&["heads", "--long", "--branch", name])["leaves"][0]["pushed_by"]
+                    .take(),
+            ];
+            let expected = wait_for_pusher(&agent, "HEAD", &["--hub", "hub-1"]);
+            assert!(expected.is_string());
+            assert_eq!(pushers, [(); 3].map(|()| expected.clone()));
+        }
+    }
+}
