@@ -6,6 +6,6 @@
 
 **Cause.** The leader closed every included head and every landed source, whoever asked. Dropped changes were checked only for `--path`, and only in commits with one parent.
 
-**Fix.** A head on a branch that the token may not close stays open if the source has undone a part of it, or if the answer is `already_landed`. The changes of foreign work are now its difference from the newest landed or own commits on which it builds, which covers merges. [confined-closing.md](../../design/confined-closing.md) has the options. It applies after finalization at 0.7.0.
+**Fix.** A head on a branch that the token may not close stays open if the source has undone a part of it, or if the answer is `already_landed`. The changes of foreign work are now its difference from the newest landed or own commits on which it builds, which covers merges. [confined-closing.md](../../design/confined-closing.md) has the options. A later leader closes every fork that the tip contains, so the landing lists those that stay open, in the extension `dropped-forks`. It applies after finalization at 0.7.0.
 
 **Test.** `e2e/confinement/dropped_work.rs`.

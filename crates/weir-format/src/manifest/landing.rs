@@ -18,6 +18,8 @@ const LANDED_EXTENSION: &str = "landed";
 const CONTINUES_EXTENSION: &str = "continues";
 /// Holds the id of [`ManifestHeader::get_continued_landing`].
 const CONTINUED_LANDING_EXTENSION: &str = "continued-landing";
+/// Holds the ids for which [`ManifestHeader::has_dropped_fork`] is true.
+const DROPPED_FORKS_EXTENSION: &str = "dropped-forks";
 /// How far a leader's clock, which it reads once a second in whole seconds, may be behind the true time. A landing takes
 /// the time of a parent that is ahead of that clock by less.
 pub const LANDING_CLOCK_RESOLUTION_MICROSECONDS: i64 = 2_000_000;
@@ -154,6 +156,21 @@ impl ManifestHeader {
             CONTINUED_LANDING_EXTENSION.to_owned(),
             landing_id.0.to_vec(),
         );
+    }
+
+    /// Records in a landing the forks of its branch that stay open, because its source has undone their changes.
+    pub fn set_dropped_forks(&mut self, fork_ids: impl IntoIterator<Item = Id>) {
+        let value = Vec::from_iter(fork_ids.into_iter().flat_map(|id| id.0));
+        if !value.is_empty() {
+            self.extensions
+                .insert(DROPPED_FORKS_EXTENSION.to_owned(), value);
+        }
+    }
+
+    /// Returns whether [`Self::set_dropped_forks`] has recorded `fork_id`.
+    pub fn has_dropped_fork(&self, fork_id: Id) -> bool {
+        let value = self.extensions.get(DROPPED_FORKS_EXTENSION);
+        value.is_some_and(|value| value.chunks(fork_id.0.len()).any(|id| id == fork_id.0))
     }
 
     /// Marks a closing manifest as that of a landed source.

@@ -141,9 +141,12 @@ impl HeadScan {
                 continue;
             };
             if self.branch.is_some() {
-                open_heads
-                    .merged_ids
-                    .extend((head.id != tip).then_some(head.id));
+                let landing = context
+                    .history
+                    .read_manifest(store.get_mainline_commit(position)?)?;
+                if head.id != tip && !landing.header().has_dropped_fork(head.id) {
+                    open_heads.merged_ids.push(head.id);
+                }
                 continue;
             }
             if branch == DEFAULT_BRANCH

@@ -117,3 +117,30 @@ fn commit_that_has_lost_its_pusher_in_a_restore_does_not_enter_a_branch() {
     assert_eq!(result["tip"], base, "{result}");
     assert_eq!(result["forks"][0]["id"], head, "{result}");
 }
+
+#[test]
+fn dropped_fork_stays_open_under_the_next_leader() {
+    let fixture = Fixture::start(&[]);
+    let (alice, bob) = (&fixture.owner, clone_confined(&fixture, &[]));
+    let mut fork_ids = Vec::new();
+    for name in ["dropped", "kept"] {
+        let author = fixture.cluster.clone_agent(name, &[]);
+        author.write_file(name, "text");
+        let fork = get_string(&author.run_json(&["commit", "-m", name]), "id");
+        bob.run_json(&["checkout", &fork, "--new-branch", &format!("bob/{name}")]);
+        bob.write_file("notes", name);
+        if name == "dropped" {
+            std::fs::remove_file(bob.directory.join(name)).unwrap();
+        }
+        bob.run_json(&["commit", "-m", name, "--land"]);
+        fork_ids.push(fork);
+    }
+    fixture.cluster.stop();
+    fixture.cluster.restart();
+    // The new leader's search runs beside these landings.
+    for _ in 0..3 {
+        list_open_branches(alice);
+    }
+    let heads = alice.run_json(&["heads", "--open", "--branch", "main"]);
+    assert_eq!(collect_field(&heads["leaves"], "id")[1..], fork_ids[..1]);
+}
