@@ -10,4 +10,4 @@
 
 **What stays.** Such a hub announces no record, so a new full clone of it has none either, and its own `heads --long` lists no check. Announcing it would show a record that only one hub has stored, and every pull would wait for the page. `check list` asks the leader, and fails.
 
-**Test.** `hub_that_has_lost_a_check_result_fails_the_query`.
+**Test.** `hub_that_has_lost_a_check_result_fails_the_query`. The clone's test beside it is an expected failure.

@@ -2,9 +2,9 @@
 
 **Found by** a tester (a model).
 
-**How it showed.** After `commit --push`, `weir log` on the same full leaf could have `pushed_by: null`.
+**How it showed.** After `commit --push`, `weir log` on the same full leaf had `pushed_by: null` in 2 of 40 tries, and every time while the leaf's relay was paused.
 
-**Cause.** The name comes with the hub's batch, which the feed brings after the acknowledgement, and without a daemon only at the next pull.
+**Cause.** The name comes with the hub's batch, which the feed brings after the acknowledgement.
 
 **Fix.** `log`, `show` and `heads --long` ask a hub, for at most 2 s, about each listed commit that has no name and that the leaf has pushed. Two options were rejected on paper. Naming the leaf's own token is wrong if another pushed the same merge first, or if the token has changed. Waiting for the feed would slow every push.
 

@@ -1,5 +1,4 @@
-//! The `pushed_by` of a full leaf's own commits. Its feed brings that name only after the acknowledgement, and without a
-//! daemon only at the next pull.
+//! The `pushed_by` of a full leaf's own commits. Its feed brings that name only after the acknowledgement.
 
 use std::collections::HashMap;
 use std::time::Duration;

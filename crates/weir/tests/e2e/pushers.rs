@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::http::{Api, build_manifest};
 use crate::support::proxy::{BLOCKED, Network};
-use crate::support::{Agent, Cluster, get_string, wait_until};
+use crate::support::{Agent, Cluster, Signal, get_string, send_signal, wait_until};
 
 fn wait_for_pusher(agent: &Agent, id: &str, options: &[&str]) -> Value {
     let mut record = Value::Null;
@@ -162,21 +162,25 @@ fn tag_through_a_lagging_hub_keeps_the_pusher() {
 #[test]
 fn leaf_names_its_own_token_as_soon_as_its_push_has_returned() {
     let cluster = Cluster::start(2);
-    for (name, options) in [("daemon", &[][..]), ("direct", &["--no-daemon"])] {
-        let agent = cluster.clone_agent(name, options);
-        agent.run_json(&["checkout", "--new-branch", name]);
-        for index in 0..10 {
-            agent.write_file(name, index.to_string());
-            agent.commit_and_push("Change");
-            let pushers = [
-                agent.run_json(&["log"])["manifests"][0]["pushed_by"].take(),
-                agent.run_json(&["show"])["pushed_by"].take(),
-                agent.run_json(&["heads", "--long", "--branch", name])["leaves"][0]["pushed_by"]
-                    .take(),
-            ];
-            let expected = wait_for_pusher(&agent, "HEAD", &["--hub", "hub-1"]);
-            assert!(expected.is_string());
-            assert_eq!(pushers, [(); 3].map(|()| expected.clone()));
-        }
+    let relay = cluster.clone_agent("relay", &[]);
+    let agent = cluster.clone_agent("agent", &["--relay", relay.directory.to_str().unwrap()]);
+    let relay_pid = relay.get_daemon_pid().unwrap();
+    agent.run_json(&["checkout", "--new-branch", "task"]);
+    let queries = [
+        (&["log"][..], "/manifests/0/pushed_by"),
+        (&["show"], "/pushed_by"),
+        (&["heads", "--long"], "/leaves/0/pushed_by"),
+    ];
+    for (arguments, pointer) in queries {
+        wait_until("the leaf takes its feed from the relay", || {
+            agent.run_json(&["status"])["connection"]["uses_relay"] == true
+        });
+        agent.write_file("file", pointer);
+        // The hub acknowledges the push, and the batch with the name waits in the relay.
+        send_signal(relay_pid, Signal::STOP);
+        agent.commit_and_push("Change");
+        let result = agent.run_json(arguments);
+        send_signal(relay_pid, Signal::CONT);
+        assert_eq!(result.pointer(pointer), Some(&json!("default")), "{result}");
     }
 }

@@ -1,11 +1,13 @@
 //! A hub that knows the head of a ledger, and can get its page from no peer.
 
+use weir_lib::{ApiResult, ErrorCode, HeadsPage, HeadsQuery, PageRequest, Queries};
+
 use crate::landing::{commit_task, start_repository};
 use crate::support::hubs::damage_stored_blob;
 use crate::support::{Cluster, wait_until};
 
-#[test]
-fn hub_that_has_lost_a_check_result_fails_the_query() {
+/// Returns a cluster whose `hub-2` serves, after both hubs have lost the page with a failed check.
+fn lose_check_result() -> Cluster {
     const MESSAGE: &str = "4f0c1d7e-message";
     let cluster = Cluster::start(2);
     let agent = start_repository(&cluster);
@@ -28,14 +30,33 @@ fn hub_that_has_lost_a_check_result_fails_the_query() {
     let directory = cluster.get_hub("hub-1").data_directory;
     damage_stored_blob(&directory, MESSAGE.as_bytes(), |bytes| bytes[0] ^= 1);
     cluster.run_cluster_command(&["up", "--timeout", "1"]);
-    let list_heads = |long| {
-        let query = weir_lib::HeadsQuery {
-            long,
-            ..Default::default()
-        };
-        weir_lib::Queries::list_heads(&cluster.connect_http("hub-2")?, &query, &Default::default())
+    wait_until("hub-2 lists heads", || list_heads(&cluster, false).is_ok());
+    cluster
+}
+
+fn list_heads(cluster: &Cluster, long: bool) -> ApiResult<HeadsPage> {
+    let query = HeadsQuery {
+        long,
+        ..HeadsQuery::default()
     };
-    wait_until("hub-2 lists heads", || list_heads(false).is_ok());
-    let error = list_heads(true).expect_err("the check's result is lost");
-    assert_eq!(error.code, weir_lib::ErrorCode::Damaged, "{error}");
+    (cluster.connect_http("hub-2")?).list_heads(&query, &PageRequest::default())
+}
+
+#[test]
+fn hub_that_has_lost_a_check_result_fails_the_query() {
+    let error = list_heads(&lose_check_result(), true).expect_err("the check's result is lost");
+    assert_eq!(error.code, ErrorCode::Damaged, "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new clone lists no check")]
+fn clone_of_a_hub_that_has_lost_a_check_result_fails_the_query() {
+    let cluster = lose_check_result();
+    let agent = cluster.clone_pinned_agent("new", "hub-2");
+    let outcome = agent.try_json(&["heads", "--long"]);
+    assert_ne!(
+        outcome.exit_status,
+        Some(0),
+        "known issue: a new clone lists no check"
+    );
 }
