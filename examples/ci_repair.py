@@ -54,7 +54,9 @@ class Branch:
         self.client.request_json("POST", "/v1/pauses", body)
         print_event(f"{'paused' if is_paused else 'resumed'} {self.name}")
 
-    def land_commit(self, source_id: str, handle_retry: Callable[[WeirError], None]) -> str:
+    def land_commit(
+        self, source_id: str, handle_retry: Callable[[WeirError], None] | None = None
+    ) -> str:
         """Returns the id of the landing. `handle_retry` gets each retryable refusal."""
         body = json.dumps({"branch": self.name, "source": source_id}).encode()
         request = partial(self.client.request_json, "POST", "/v1/landings", body)
