@@ -10,7 +10,7 @@ use serde::Serialize;
 use weir_lib::background::restart_mount_server;
 use weir_lib::location::FileIdentity;
 use weir_lib::{ApiError, ApiResult, Environment, ErrorCode};
-use weir_worktree::mount::{find_dead_mount, is_mounted_tree};
+use weir_worktree::mount::{find_dead_mount, find_replaced_directory, is_mounted_tree};
 
 use crate::console::{ProcessCaller, write_stderr, write_stdout};
 use crate::options::GlobalOptions;
@@ -36,17 +36,26 @@ pub fn capture_environment(global: &GlobalOptions) -> ApiResult<Environment> {
 /// Returns the canonical path of `directory`, and first mounts its tree again if the server has been killed.
 fn resolve_directory(directory: &Path) -> ApiResult<PathBuf> {
     let build_error = |error: io::Error| {
-        let hint = match error.kind() {
-            io::ErrorKind::NotConnected if directory.is_relative() => {
-                "the current directory is in a mount whose server has ended; run `cd \"$PWD\"`, or pass an absolute path to `-C`"
-            }
-            _ => "change to an existing directory, or pass one to `-C`",
+        let (code, hint) = match error.kind() {
+            io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted => (
+                ErrorCode::Unavailable,
+                "the directory is in a mount whose server has ended; run `cd \"$PWD\"`, and then the command again",
+            ),
+            _ => (
+                ErrorCode::NotFound,
+                "change to an existing directory, or pass one to `-C`",
+            ),
         };
         let message = format!("cannot enter directory {directory:?}: {error}");
-        ApiError::new(ErrorCode::NotFound, message).with_hint(hint)
+        ApiError::new(code, message).with_hint(hint)
     };
-    // The current directory has no path once any process, such as the daemon, has detached its dead mount.
-    let (path, current_directory) = match std::env::current_dir() {
+    // The current directory has no path once any process, such as the daemon, has replaced its dead mount.
+    let current_directory = std::env::current_dir().or_else(|error| {
+        let path = find_replaced_directory().ok_or(error)?;
+        write_stderr("the tree has been mounted again: run `cd \"$PWD\"` to enter it\n");
+        Ok(path)
+    });
+    let (path, current_directory) = match current_directory {
         Ok(current_directory) => (current_directory.join(directory), Some(current_directory)),
         Err(_) if directory.is_absolute() => (directory.to_owned(), None),
         Err(error) => return Err(build_error(error)),
@@ -60,7 +69,7 @@ fn resolve_directory(directory: &Path) -> ApiResult<PathBuf> {
     if let Some(current_directory) = current_directory
         && (dead_root.is_some() || std::env::current_dir().is_err())
     {
-        std::env::set_current_dir(current_directory)?;
+        std::env::set_current_dir(current_directory).map_err(build_error)?;
     }
     path.join(".").canonicalize().map_err(build_error)
 }

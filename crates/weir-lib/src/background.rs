@@ -8,8 +8,7 @@ use std::process::{Command, ExitStatus, Stdio};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::process::build_detached_command;
 use weir_worktree::mount::{
-    detach_dead_mount, find_dead_mount, is_exported_mount, is_served,
-    was_mounted_in_other_namespace,
+    UncoveredView, find_dead_mount, is_exported_mount, is_served, was_mounted_in_other_namespace,
 };
 
 use crate::location::SANDBOX_MARKER_FILE;
@@ -30,16 +29,25 @@ pub fn start_process(
 
 /// As [`start_process`], for a `command` from [`build_detached_command`] that has its arguments.
 pub fn start_command(
-    mut command: Command,
+    command: Command,
     root: &Path,
     log_path: &Path,
     description: &str,
 ) -> ApiResult<()> {
-    let log_file = File::options()
-        .create(true)
-        .append(true)
-        .open(log_path)
-        .with_path(log_path)?;
+    start_logged_command(command, root, (open_log(log_path)?, log_path), description)
+}
+
+fn open_log(path: &Path) -> ApiResult<File> {
+    let result = File::options().create(true).append(true).open(path);
+    result.with_path(path)
+}
+
+fn start_logged_command(
+    mut command: Command,
+    root: &Path,
+    (log_file, log_path): (File, &Path),
+    description: &str,
+) -> ApiResult<()> {
     command.args(["--json", "-C"]).arg(root);
     let mut child = command.stdout(Stdio::piped()).stderr(log_file).spawn()?;
 
@@ -67,14 +75,29 @@ pub fn start_mount_server(root: &Path) -> ApiResult<()> {
     if is_served(root) {
         return Ok(());
     }
-    detach_dead_mount(root)?;
+    start_server_in_view(root, UncoveredView::create(root).with_path(root)?)
+}
+
+/// As [`start_mount_server`]. A dead mount stays until the server has mounted the tree beneath it.
+fn start_server_in_view(root: &Path, view: UncoveredView) -> ApiResult<()> {
+    let path = root.to_owned();
+    if view.run(move || is_served(&path)) {
+        // A server in another mount namespace has not replaced this one's bind mount.
+        return view.detach_dead_mount().with_path(root);
+    }
     let log_path = root.join(LEAF_DIRECTORY).join("mount.log");
-    start_process(
-        root,
-        &["worktree", "mount", "--foreground"],
-        &log_path,
-        "the mount's server",
-    )
+    let path = log_path.clone();
+    let log_file = view.run(move || open_log(&path))?;
+    let mut command = build_detached_command()?;
+    command.args(["worktree", "mount", "--foreground"]);
+    let mut directory = root;
+    if view.is_private() {
+        command.arg("--dead-mount").arg(root);
+        directory = Path::new("/");
+    }
+    drop(view);
+    let log = (log_file, &*log_path);
+    start_logged_command(command, directory, log, "the mount's server")
 }
 
 /// As [`start_mount_server`], for a client that finds a dead mount at `root`. A server in a sandbox would hide the tree
@@ -94,14 +117,15 @@ pub fn restart_mount_server(root: &Path) -> ApiResult<()> {
         return Err(ApiError::new(ErrorCode::Unavailable, message)
             .with_hint("the host must run `weir daemon start`, or the tree has been removed"));
     }
-    detach_dead_mount(root)?;
+    let view = UncoveredView::create(root).with_path(root)?;
     for _ in 0..MAX_POLL_COUNT {
-        if is_served(root) || !was_mounted_in_other_namespace(root) {
+        let path = root.to_owned();
+        if view.run(move || is_served(&path)) || !was_mounted_in_other_namespace(root, &view) {
             break;
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-    start_mount_server(root)
+    start_server_in_view(root, view)
 }
 
 /// Returns the code for a background process that has ended with `exit_status` while it was starting: `failure_code`

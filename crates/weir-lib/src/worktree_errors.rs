@@ -256,7 +256,7 @@ pub(crate) fn format_warnings(warnings: &[Warning]) -> String {
         }
         WarningKind::PossiblyDamaged => {
             format!(
-                "the removal of a sparse checkout's .git, a power loss, a failed write or a killed mount server may have damaged {paths}; {DAMAGE_HINT}"
+                "the removal of a sparse checkout's .git, a power loss, a failed write or a killed mount server may have damaged {paths}; {DAMAGE_HINT}. For an ignored file, `touch PATH` ends this notice"
             )
         }
     }

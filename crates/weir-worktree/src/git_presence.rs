@@ -11,6 +11,7 @@ use crate::Result;
 use crate::disk::is_mount_point;
 use crate::error::IoContext;
 use crate::git::{GUARD_REPOSITORY, find_git_directory};
+use crate::mount::has_own_git_mount;
 
 /// Exists while the tree has a `.git` that weir did not make. For its own, the target of `.weir/.git` shows that.
 const FOREIGN_MARKER: &str = ".weir/foreign-git";
@@ -26,7 +27,10 @@ pub(crate) fn has_mount_at(path: &Path) -> bool {
 /// Whether a directory that is no repository is mounted at the `.git` in `directory`.
 pub(crate) fn has_git_mask(directory: &Path) -> bool {
     let path = directory.join(".git");
-    path.join("HEAD").symlink_metadata().is_err() && path.is_dir() && has_mount_at(&path)
+    path.join("HEAD").symlink_metadata().is_err()
+        && path.is_dir()
+        && has_mount_at(&path)
+        && !has_own_git_mount(directory)
 }
 
 /// Whether the tree had a `.git` before it was masked. Sandboxes also mask an absent one.

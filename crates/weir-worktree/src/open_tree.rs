@@ -114,6 +114,9 @@ impl OpenTree {
         if self.journal.readiness() == Readiness::Stale
             || self.kind.is_disconnected()
             || self.state_directory.is_replaced()?
+            // This handle would use the directory that the mount covers.
+            || (self.disk.file_system != FileSystem::MountedTree
+                && is_mounted_tree(&self.disk.root_path)?)
         {
             *self = Self::open(&self.disk.root_path, self.options, self.disk.system)?;
         }

@@ -15,7 +15,7 @@ use weir_os::mount_table::MountTable;
 use crate::disk::is_mount_point;
 use crate::error::IoContext;
 use crate::links::{LEAF_LINK, REGISTRATION_LINK};
-use crate::mount::{is_own_bind_mount, list_nested_trees};
+use crate::mount::{has_own_git_mount, is_own_bind_mount, list_nested_trees};
 use crate::state_directory::{STATE_DIRECTORY, UpdateTag};
 use crate::{Error, Result};
 
@@ -86,7 +86,9 @@ fn list_mount_points(root: &Path) -> Result<Vec<PathBuf>> {
     let text = weir_fsmonitor::read_mounts(root).at_path("list the mounts in", root)?;
     let table = MountTable::parse(&text).ok_or(io::Error::from(ErrorKind::InvalidData));
     let table = table.at_path("list the mounts in", root)?;
-    let is_foreign = |path: &&Path| !["", METADATA_DIRECTORY].map(Path::new).contains(path);
+    let mut own_paths = vec![Path::new(""), Path::new(METADATA_DIRECTORY)];
+    own_paths.extend(has_own_git_mount(root).then_some(Path::new(".git")));
+    let is_foreign = |path: &&Path| !own_paths.contains(path);
     let paths = table.iterate_mount_points(root).filter(is_foreign);
     Ok(paths.map(|path| root.join(path)).collect())
 }

@@ -54,6 +54,11 @@ pub(crate) trait TreeKind: Send + Sync {
     /// Returns the paths outside which the files are known to equal the index.
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope>;
 
+    /// Returns the ignored files that may have lost a store through a mapping.
+    fn list_damaged_ignored_paths(&self, _tree: &OpenTree) -> Result<Vec<Vec<u8>>> {
+        Ok(Vec::new())
+    }
+
     /// See [`crate::WorkingTree::read_mounted_stats`].
     fn read_mounted_stats(
         &self,

@@ -48,8 +48,10 @@ impl SharedPacks {
         match link_files(names, &directories) {
             // In a mounted tree `.weir` is a bind mount, and a link cannot leave a mount.
             Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
-                let paths = [&self.directory.canonicalize()?, path];
-                let directories = self.open_beneath_mounts(paths, &directories);
+                let source_path = self.directory.canonicalize()?;
+                let open_both = |path| self.open_beneath_mounts([&source_path, path], &directories);
+                let bound_path = find_bound_path(path);
+                let directories = open_both(bound_path.as_deref().unwrap_or(path));
                 link_files(names, &directories.map_err(|_| error)?)
             }
             result => result,
@@ -87,6 +89,14 @@ impl SharedPacks {
         let root = open_tree(CWD, &path, flags)?;
         open_both(mount_clone.insert(MountClone { path, root }))
     }
+}
+
+/// Returns the source of `path`, if that is in the `.git` of a mounted tree, which is a bind mount of `.weir/git`.
+fn find_bound_path(path: &Path) -> Option<PathBuf> {
+    let git_directory = path.ancestors().find(|path| path.ends_with(".git"))?;
+    let source = git_directory.with_file_name(".weir/git");
+    let bound_path = source.join(path.strip_prefix(git_directory).ok()?);
+    bound_path.is_dir().then_some(bound_path)
 }
 
 fn is_on_device_of(path: &Path, directory: &OwnedFd) -> bool {

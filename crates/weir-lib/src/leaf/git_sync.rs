@@ -2,8 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,7 +10,7 @@ use weir_gitdir::settings::find_submodule_repository;
 use weir_gitdir::{GitDirectory, GitState, IndexState, StateUse};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, sync_directory};
-use weir_worktree::mount::is_mounted_tree;
+use weir_worktree::mount::{is_git_directory_absent, is_mounted_tree, mount_git_directory};
 use weir_worktree::{ChangeKind, WorkingTree, protect_metadata_directory};
 
 use super::Session;
@@ -55,18 +53,13 @@ impl TreeAccess {
 pub(crate) fn create_git_directory(session: &Session, context: &Context) -> ApiResult<()> {
     let root = session.tree_root;
     let path = root.join(".git");
-    if allow_absence(path.symlink_metadata())
-        .with_path(&path)?
-        .is_none()
-    {
-        let staged_path = stage_git_directory(root, context)?;
-        // Shared packs need a real file system, which in a mounted tree only `.weir` is.
+    if is_git_directory_absent(root)? {
         if is_mounted_tree(root)? {
-            link_git_directory(&staged_path, &path).with_path(&path)?;
+            mount_git_directory(root, || stage_git_directory(root, context).map(drop))?;
         } else {
-            fs::rename(&staged_path, &path).with_path(&path)?;
+            fs::rename(stage_git_directory(root, context)?, &path).with_path(&path)?;
+            sync_directory(root).with_path(root)?;
         }
-        sync_directory(root).with_path(root)?;
     }
     protect_metadata_directory(root)?;
     invalidate_git_directory(session, context)?;
@@ -87,22 +80,6 @@ pub(crate) fn stage_git_directory(root: &Path, context: &Context) -> ApiResult<P
         .and_then(|()| GitDirectory::initialize(&staged_path))
         .with_path(&root.join(".git"))?;
     Ok(staged_path)
-}
-
-/// Makes `link_path` a symlink to `git_directory`, which is `.weir/git`. Go would ignore a `gitdir:` file.
-fn link_git_directory(git_directory: &Path, link_path: &Path) -> io::Result<()> {
-    // libgit2 needs `core.worktree` then. It and git resolve the links in that path, and gitoxide does not. `anchor`
-    // is two levels below the root either way, so the path can be relative, and the tree can be moved.
-    fs::create_dir_all(git_directory.with_file_name("git-anchor"))?;
-    symlink("../git-anchor", git_directory.join("anchor"))?;
-    let mut config = fs::File::options()
-        .append(true)
-        .open(git_directory.join("config"))?;
-    config.write_all(b"[core]\n\tworktree = anchor/../..\n")?;
-    config.sync_all()?;
-    sync_directory(git_directory)?;
-    sync_directory(&link_path.with_file_name(LEAF_DIRECTORY))?;
-    symlink(format!("{LEAF_DIRECTORY}/git"), link_path)
 }
 
 /// Runs `operation` on `tree`, after following git's changes to it. git cannot be read from before the first change

@@ -70,7 +70,8 @@ impl Session<'_> {
             (Connectivity::Daemon, _) => Duration::ZERO,
             _ => FETCH_TIMEOUT,
         };
-        if let Err(error) = self.run_pending_update(fetch_timeout) {
+        let result = self.run_pending_update(fetch_timeout);
+        if let Err(error) = self.repeat_git_update(result, context) {
             context.report_notice(&format!("git fails in this tree for now: {error}"));
         }
     }

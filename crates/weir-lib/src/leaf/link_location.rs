@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use weir_format::{Id, Kind};
 use weir_gitdir::GitDirectory;
 use weir_gitdir::settings::find_git_directory;
+use weir_worktree::mount::is_mounted_tree;
 
 use crate::location::is_trusted_user;
 
@@ -26,7 +27,8 @@ impl LinkLocation {
         let git_directory = root.join(".git");
         // An error is reported by the first use of the location.
         if GitDirectory::exists(&git_directory).unwrap_or(true) {
-            return Vec::from_iter((!git_directory.is_symlink()).then(|| Self {
+            let is_inside = git_directory.is_symlink() || is_mounted_tree(root).unwrap_or(false);
+            return Vec::from_iter((!is_inside).then(|| Self {
                 path: git_directory.join("weir"),
                 is_external: false,
             }));

@@ -10,6 +10,7 @@ mod git_prefetch;
 mod git_sync;
 mod git_update;
 mod link_location;
+mod lost_mount;
 mod recent_manifests;
 pub(crate) mod sandbox_writes;
 mod sandboxes;

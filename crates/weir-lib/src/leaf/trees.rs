@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use weir_history::History;
 use weir_node::LEAF_DIRECTORY;
-use weir_worktree::mount::{ContentService, find_dead_mount, is_mounted_tree, is_served};
+use weir_worktree::mount::{
+    ContentService, find_dead_mount, is_mounted_tree, is_served, unmount_deleted_tree,
+};
 use weir_worktree::{
     Options, TreeRegistry, WorkingTree, find_linked_leaf, remove_tree, resume_deletions,
 };
@@ -200,8 +202,18 @@ impl TreeCache {
         self.discard_trees(|_, open_tree| open_tree.root == root);
     }
 
-    /// Deletes the discarded tree at `root`. A daemon frees its files in the background.
+    /// Discards, unmounts and deletes the tree at `root`. A daemon frees its files in the background.
     pub fn delete_tree(&self, root: &Path) -> ApiResult<()> {
+        // A command that opened the tree meanwhile would mount it again.
+        let identity = root.join(LEAF_DIRECTORY).metadata().map(FileIdentity::from);
+        let entry =
+            identity.map(|identity| self.entries.lock().entry(identity).or_default().clone());
+        let mut entry = entry.as_ref().map(|entry| entry.lock());
+        if let Some(open_tree) = entry.as_mut().ok().and_then(|entry| entry.take()) {
+            open_tree.tree.discard();
+        }
+        self.discard_tree(root);
+        unmount_deleted_tree(root)?;
         let leaf_directory = (self.leaf_directory.as_deref()).filter(|_| self.options.background);
         Ok(remove_tree(root, leaf_directory)?)
     }

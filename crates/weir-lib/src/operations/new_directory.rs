@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, sync_directory, write_synced_file};
 use weir_worktree::Caller;
-use weir_worktree::mount::{create_mounted_tree, unmount_tree};
+use weir_worktree::mount::{create_mounted_tree, find_dead_mount, unmount_tree};
 
-use crate::background::start_mount_server;
+use crate::background::{restart_mount_server, start_mount_server};
 use crate::error::PathContext;
 use crate::secrets::exclude_from_commits;
 use crate::{ApiError, ApiResult, ErrorCode};
@@ -38,6 +38,12 @@ enum Origin {
 impl NewDirectory {
     /// Claims `directory`, which is absent, is empty, or was left by a killed command with the same `purpose`.
     pub(crate) fn claim(directory: &Path, purpose: &[u8]) -> ApiResult<Self> {
+        // The server of a killed command may have ended too.
+        if let Ok(root) = directory.canonicalize()
+            && find_dead_mount(&root) == Some(&root)
+        {
+            restart_mount_server(&root)?;
+        }
         Self::claim_for_caller(directory, purpose, &Caller::default())
     }
 

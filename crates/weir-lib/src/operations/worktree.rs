@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_os::files::allow_absence;
-use weir_worktree::mount::{check_mounting_is_permitted, find_dead_mount, unmount_deleted_tree};
+use weir_worktree::mount::{
+    check_mounting_is_permitted, create_mounted_tree, find_dead_mount, is_git_directory_absent,
+};
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed};
 
 pub(crate) use self::sandboxed::{check_token_verdict, read_token_file};
@@ -108,9 +110,7 @@ impl Operation for InitializeGitRequest {
         context.get_caller().check_tree_access(session.tree_root)?;
         let path = session.tree_root.join(".git");
         // A deleted `.git` had the only record of the files that its sparse checkout hid.
-        if allow_absence(path.symlink_metadata())
-            .with_path(&path)?
-            .is_none()
+        if is_git_directory_absent(session.tree_root)?
             && let file_count @ 1.. = session.use_tree(
                 context,
                 "Reading files",
@@ -295,9 +295,13 @@ fn populate_worktree(
     context: &Context,
 ) -> ApiResult<usize> {
     let root = &directory.root;
+    // Other commands can open the tree once it is registered, so it must have its kind by then.
+    if request.mount {
+        create_mounted_tree(root)?;
+    }
     TreeRegistry::new(&leaf.directory).link_tree(root)?;
     if !WorkingTree::exists(root)? {
-        WorkingTree::create(root, DEFAULT_BRANCH, Default::default())?;
+        WorkingTree::create_state(root, DEFAULT_BRANCH)?;
     }
     if request.mount {
         directory.mount_tree()?;
@@ -393,8 +397,6 @@ fn remove_worktree(
     if !may_discard {
         require_no_lost_work(&session, context)?;
     }
-    leaf.trees.discard_tree(&root);
-    unmount_deleted_tree(&root)?;
     leaf.trees.delete_tree(&root)?;
     registry.unregister_tree(&root);
     Ok(RemoveWorktreeResult {

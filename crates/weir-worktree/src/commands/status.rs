@@ -76,7 +76,13 @@ pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
 pub(crate) fn get_status(tree: &mut OpenTree, context: TreeContext<'_>) -> Result<Status> {
     let candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
     update_ambiguous_deletions(tree, context)?;
-    for path in list_ambiguous_paths(tree, context, &candidates)? {
+    let ignored_paths = tree.kind.list_damaged_ignored_paths(tree)?;
+    for path in [
+        list_ambiguous_paths(tree, context, &candidates)?,
+        ignored_paths,
+    ]
+    .concat()
+    {
         context.warn(WarningKind::PossiblyDamaged, &path);
     }
     let changes = classify_candidates(tree, candidates)?;

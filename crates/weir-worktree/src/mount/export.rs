@@ -22,7 +22,7 @@ use rustix::mount::{
 use weir_os::files::allow_absence;
 use weir_os::mount_table::MountTable;
 
-use super::server::{is_attached, open_path};
+use super::server::{check_has_no_files, is_attached, open_path};
 use super::{MOUNT_DIRECTORY, find_dead_mount};
 use crate::Result;
 use crate::disk::is_mount_point;
@@ -83,8 +83,13 @@ pub fn prepare_private_view(root: &Path, git_directory: &Path, directory: &Path)
 /// The mount of a killed server stays beneath the new one, since only a mount on top of it reaches the sandboxes that
 /// have bound it.
 pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
+    let read_device = |path| read_device(path).at_path("mount the tree at", directory);
+    let is_exported = read_device(directory)? == read_device(root)?;
+    if !is_exported && find_dead_mount(directory).is_none() && !is_tree_attached(directory) {
+        check_has_no_files(directory)?;
+    }
     let export = || {
-        if read_device(directory)? != read_device(root)? {
+        if !is_exported {
             if is_tree_attached(directory) {
                 return Err(io::Error::other("another tree is mounted there"));
             }
@@ -130,13 +135,13 @@ pub fn read_device(directory: &Path) -> io::Result<(u32, u32)> {
     Ok((status.stx_dev_major, status.stx_dev_minor))
 }
 
-fn is_mounted_on(path: &Path) -> io::Result<bool> {
+pub(super) fn is_mounted_on(path: &Path) -> io::Result<bool> {
     let result = is_mount_point(CWD, path.as_os_str().as_encoded_bytes());
     Ok(allow_absence(result.map_err(io::Error::from))? == Some(true))
 }
 
 /// Mounts `source`, without its submounts and with `attributes`, on `target`. Neither path may have a symlink.
-fn bind_directory(source: &Path, target: &Path, attributes: u64) -> io::Result<()> {
+pub(super) fn bind_directory(source: &Path, target: &Path, attributes: u64) -> io::Result<()> {
     let flags = OpenTreeFlags::OPEN_TREE_CLONE
         | OpenTreeFlags::OPEN_TREE_CLOEXEC
         | OpenTreeFlags::AT_EMPTY_PATH;

@@ -14,7 +14,7 @@ use weir_os::process::get_umask;
 use weir_os::threads::run_concurrently;
 
 use super::connection::ServerConnection;
-use super::lost_stores::mark_reported_files;
+use super::lost_stores::{list_damaged_ignored_files, mark_reported_files};
 use super::protocol::{ControlRequest, ExpectedFile, FileChange, Marker, NewFile, UpdateRequest};
 use super::stats::{MountedStat, read_stats};
 use crate::disk::{CacheIdentity, CacheState, Disk, Timestamp, hash_path};
@@ -79,6 +79,10 @@ impl TreeKind for MountedFiles {
             changes,
             ..create_update_request(tree, context)
         }))
+    }
+
+    fn list_damaged_ignored_paths(&self, tree: &OpenTree) -> Result<Vec<Vec<u8>>> {
+        Ok(list_damaged_ignored_files(tree)?.into_keys().collect())
     }
 
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope> {

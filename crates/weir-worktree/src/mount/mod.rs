@@ -8,8 +8,10 @@
 mod base_file;
 mod connection;
 mod content;
+mod covered;
 mod export;
 mod files;
+mod git_mount;
 mod leaf_base;
 mod listener;
 mod lost_stores;
@@ -17,6 +19,7 @@ mod objects;
 mod protocol;
 mod server;
 mod stats;
+mod worker;
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -27,17 +30,22 @@ use bytes::Bytes;
 
 use self::connection::ServerConnection;
 pub use self::content::ContentService;
+pub use self::covered::UncoveredView;
 pub(crate) use self::export::find_host_path;
 pub use self::export::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_exported_mount,
     is_sandboxed_tree, is_tree_attached, prepare_private_view, read_device,
 };
 pub(crate) use self::files::MountedFiles;
+pub(crate) use self::git_mount::has_own_git_mount;
+pub use self::git_mount::{is_git_directory_absent, mount_git_directory};
 use self::protocol::ControlRequest;
 pub(crate) use self::protocol::read_monotonic_time;
 #[cfg(test)]
 pub(crate) use self::server::MIN_SEARCH_OPEN_COUNT;
-pub use self::server::{MountServer, check_mounting_is_permitted, find_dead_mount};
+pub use self::server::{
+    MountServer, check_mounting_is_permitted, find_dead_mount, find_replaced_directory,
+};
 pub use self::stats::MountedStat;
 use crate::Result;
 use crate::error::IoContext;
@@ -72,14 +80,17 @@ pub fn is_served(root: &Path) -> bool {
 }
 
 /// Returns whether the last server of the tree at `root` is known to have run in another mount namespace.
-pub fn was_mounted_in_other_namespace(root: &Path) -> bool {
-    let recorded = std::fs::read(root.join(MOUNT_DIRECTORY).join(NAMESPACE_FILE));
+pub fn was_mounted_in_other_namespace(root: &Path, view: &UncoveredView) -> bool {
+    let path = root.join(MOUNT_DIRECTORY).join(NAMESPACE_FILE);
+    let recorded = view.run(move || std::fs::read(path));
     recorded.is_ok_and(|recorded| server::read_namespace().is_ok_and(|own| own != recorded))
 }
 
-/// Returns whether the mount point `path` is the `.weir` of a mounted tree at `root`.
+/// Returns whether the mount point `path` is the `.weir` or the `.git` of a mounted tree at `root`.
 pub(crate) fn is_own_bind_mount(root: &Path, path: &Path) -> Result<bool> {
-    Ok(path == root.join(".weir") && is_mounted_tree(root)?)
+    let is_own =
+        path == root.join(".weir") || (path == root.join(".git") && has_own_git_mount(root));
+    Ok(is_own && is_mounted_tree(root)?)
 }
 
 /// Returns the roots of the trees below `root`, if a server that can list them has mounted it here.

@@ -136,6 +136,11 @@ pub(crate) fn run_leaf_command(command: LeafCommand, context: &CommandContext) -
         LeafCommand::Branch(BranchCommand::Resume(arguments)) if arguments.directory.is_some() => {
             return set_pause(&arguments, false, context).map(|()| 0);
         }
+        // No leaf can be found through a dead mount.
+        LeafCommand::Worktree(worktree::WorktreeCommand::Mount {
+            dead_mount: Some(root),
+            ..
+        }) => return worktree::serve_tree(&root, context).map(|()| 0),
         _ => {}
     }
     let location = Location::find(&context.environment.working_directory)?;

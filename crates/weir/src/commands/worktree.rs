@@ -13,6 +13,7 @@ use weir_lib::operations::worktree::{
 };
 use weir_lib::text::{escape_text, format_count};
 
+pub(super) use self::mount::serve_tree;
 use crate::client::LeafClient;
 
 #[derive(Debug, Subcommand)]
@@ -63,6 +64,9 @@ pub(crate) enum WorktreeCommand {
         /// Serve the mount in this process
         #[arg(long)]
         foreground: bool,
+        /// Replace the dead mount at this canonical path, which no command can enter
+        #[arg(long, hide = true, requires = "foreground", value_name = "DIR")]
+        dead_mount: Option<std::path::PathBuf>,
     },
     /// Unmount the current tree, so that it can be moved or deleted; its edits are kept
     Unmount,
@@ -108,7 +112,7 @@ pub(crate) fn run_worktree(
                 format!("Replaced the token of {}.", result.directory.display())
             })
         }
-        WorktreeCommand::Mount { foreground } => mount::run_mount(foreground, context),
+        WorktreeCommand::Mount { foreground, .. } => mount::run_mount(foreground, context),
         WorktreeCommand::Unmount => mount::run_unmount(context),
         WorktreeCommand::List => {
             context.print_output(&client.run(&ListWorktreesRequest {})?, format_worktrees)

@@ -100,7 +100,13 @@ fn query_daemon(
 }
 
 fn print_running(pid: u32, context: &CommandContext) -> ApiResult<()> {
-    context.print_result(&json!({ "running": true, "pid": pid }), || {
+    Ok(weir_console::console::write_stdout(
+        format_running(pid, context).as_bytes(),
+    )?)
+}
+
+fn format_running(pid: u32, context: &CommandContext) -> String {
+    context.format_result(&json!({ "running": true, "pid": pid }), || {
         format!("The daemon is running (pid {pid}).")
     })
 }

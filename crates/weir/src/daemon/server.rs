@@ -78,7 +78,8 @@ pub(crate) fn run_daemon(
         }
     }
     // The process that started the daemon may have been killed.
-    let _ = super::print_running(std::process::id(), context);
+    let text = super::format_running(std::process::id(), context);
+    let _ = weir_console::console::try_write_stdout(text.as_bytes());
     loop {
         let handler = Arc::new(RequestHandler {
             leaf: leaf.into(),

@@ -304,9 +304,7 @@ fn a_sandbox_outlives_the_mount_of_the_tree_that_holds_its_leaf() {
         .unwrap();
     send_signal(pid, Signal::KILL);
     wait_until("the server has exited", || !is_process_running(pid));
-    // The daemon may detach the dead mount while this command starts, and its current directory then has no path.
-    let root = host.leaf.directory.to_str().unwrap();
-    host.leaf.run_json(&["-C", root, "daemon", "start"]);
+    host.leaf.run_json(&["daemon", "start"]);
     wait_until("the tree is mounted again", || {
         sandbox.try_json("status").exit_status == Some(0)
     });
@@ -562,4 +560,22 @@ fn damaged_record_of_a_tree_is_named_and_moving_it_away_costs_only_that_tree() {
     intact.commit_file("other", "2", "--push");
     weir_worktree::mount::detach_exports(&damaged.directory).unwrap();
     weir_worktree::mount::unmount_tree(&root).unwrap();
+}
+
+#[test]
+fn a_sandbox_is_not_mounted_over_files_in_its_directory() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    host.leaf.run_json(&["daemon", "stop"]);
+    rustix::mount::unmount(&sandbox.directory, rustix::mount::UnmountFlags::DETACH).unwrap();
+    let path = sandbox.directory.join("work");
+    fs::write(&path, "work").unwrap();
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("the daemon has refused to mount the tree", || {
+        !path.exists() || (host.leaf.read_file(".weir/daemon.log")).contains("would hide files")
+    });
+    fs::remove_file(path).unwrap();
+    wait_until("the tree is mounted again", || {
+        sandbox.directory.join("README").exists()
+    });
 }

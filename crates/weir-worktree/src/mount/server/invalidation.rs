@@ -13,7 +13,6 @@ use fuser::{INodeNo, Notifier};
 use weir_os::threads::{get_core_count, map_on_threads};
 
 use super::Shared;
-use super::mounting::run_isolated;
 use super::nodes::{Content, NodeId, Operation, ROOT};
 use super::requester::Requester;
 use super::state::{State, Transaction};
@@ -215,15 +214,14 @@ impl StaleCaches {
     ) -> io::Result<()> {
         if !unsettled_paths.is_empty() {
             let root = shared.find_root()?;
-            run_isolated(move || {
+            shared.invalidation_thread.run(move || {
                 // A lookup or a listing shares the directory's lock until it has cached its answer, and `unlink` takes
                 // that lock exclusively. No file can have a name this long.
                 let name = "-".repeat(libc::NAME_MAX as usize + 1);
                 for path in unsettled_paths {
                     let _ = std::fs::remove_file(root.join(OsStr::from_bytes(&path)).join(&name));
                 }
-                Ok(())
-            })?;
+            });
         }
         if let Some(expiry) = self.early_expiry.take() {
             self.entries.extend(expiry.stop()?);

@@ -22,6 +22,7 @@ mod copies;
 mod cursor;
 mod entries;
 mod fuse;
+mod git_entry;
 mod git_settings;
 mod handles;
 mod invalidation;
@@ -33,10 +34,12 @@ mod native;
 mod nodes;
 mod replies;
 mod requester;
+mod root_path;
 mod scheduling;
 mod searches;
 mod state;
 mod store_client;
+mod succession;
 mod throttling;
 mod update;
 mod volume;
@@ -51,7 +54,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fuser::{BackgroundSession, Notifier, Session, SessionACL};
-use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
 use weir_os::files::sync_directory;
@@ -61,19 +64,26 @@ use self::backing::{BACKING_DIRECTORY, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::log::NodeLog;
 use self::mappable::MappableFiles;
-use self::mounting::{StagedMount, read_mount_id, run_isolated};
+use self::mounting::{IsolatedThread, StagedMount, attach_mounts, read_mount_id, run_isolated};
 pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
-pub(super) use self::mounting::{detach_dead_mount, is_attached, open_path, read_namespace};
+pub(super) use self::mounting::{
+    detach_dead_mount, detach_mount, is_attached, open_dead_mount, open_path, read_namespace,
+};
 use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
+use self::root_path::RootPath;
 #[cfg(test)]
 pub(crate) use self::searches::MIN_SEARCH_OPEN_COUNT;
 use self::state::State;
 use self::store_client::StoreClient;
+pub use self::succession::find_replaced_directory;
 use self::throttling::SearchThrottle;
 use self::volume::Volume;
 use self::writeback::collect_dirty_pages;
+use super::git_mount::GIT_SOURCE;
 use super::listener::Listener;
-use super::{CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, is_served, read_device};
+use super::{
+    CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, UncoveredView, is_served, read_device,
+};
 use crate::error::IoContext;
 use crate::removal::LOWEST_PRIORITY;
 use crate::{Error, Result, find_linked_leaf};
@@ -103,15 +113,15 @@ struct Shared {
     stop_sender: Sender<()>,
     /// The locked `.weir/mount`, opened beneath the mount.
     directory: File,
+    root: Arc<RootPath>,
+    /// An update that has been applied must not fail for lack of a thread.
+    invalidation_thread: IsolatedThread,
 }
 
 impl Shared {
     /// Returns the tree's path, which changes when a directory above it is moved.
     fn find_root(&self) -> io::Result<PathBuf> {
-        let mut path = fs::read_link(get_descriptor_path(&self.directory))?;
-        path.pop();
-        path.pop();
-        Ok(path)
+        self.root.find_path()
     }
 
     fn request_stop(&self) {
@@ -136,10 +146,12 @@ impl MountServer {
     ///
     /// `start_daemon` is called with the root of the leaf's first tree when no process supplies stored content. It must not block.
     pub fn mount(root: &Path, start_daemon: fn(&Path)) -> Result<Option<Self>> {
-        let Some(directory) = lock_directory(root).at_path("lock the mount of", root)? else {
+        let locked = lock_directory(root).at_path("lock the mount of", root)?;
+        let Some((directory, view)) = locked else {
             return Ok(None);
         };
-        check_has_no_files(root)?;
+        let path = root.to_owned();
+        view.run(move || check_has_no_files(&path))?;
         let (state, files) = State::load(&get_descriptor_path(&directory))
             .at_path("load", &root.join(MOUNT_DIRECTORY))?;
         let mappable_files = MappableFiles::load(&get_descriptor_path(&directory), &state.table)
@@ -154,8 +166,8 @@ impl MountServer {
         );
         let _ = read_namespace()
             .and_then(|name| fs::write(get_descriptor_path(&directory).join(NAMESPACE_FILE), name));
-        let leaf_path = find_linked_leaf(root)?.unwrap_or_else(|| root.join(METADATA_DIRECTORY));
-        let store = StoreClient::open(&leaf_path, start_daemon).at_path("open", &leaf_path)?;
+        let root_path = Arc::new(RootPath::open(root, view.is_private()).at_path("open", root)?);
+        let store = open_store(root, &root_path, &view, start_daemon)?;
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared = Arc::new(Shared {
             volume: Volume::new(state, files, store),
@@ -168,25 +180,31 @@ impl MountServer {
             is_discarded: AtomicBool::new(false),
             stop_sender,
             directory,
+            root: root_path,
+            invalidation_thread: IsolatedThread::start().at_path("mount", root)?,
         });
 
         let staging_path = root.join(MOUNT_DIRECTORY).join(STAGING_DIRECTORY);
-        let (staged, device) = StagedMount::create(&staging_path)?;
+        let mut binds = vec![(root.join(METADATA_DIRECTORY), METADATA_DIRECTORY)];
+        if git_entry::prepare_git_entry(&shared).at_path("mount .git in", root)? {
+            binds.push((root.join(GIT_SOURCE), ".git"));
+        }
+        let dead_mount = open_dead_mount(root).at_path("open", root)?;
+        let source = succession::format_source(dead_mount.as_ref());
+        let path = staging_path.clone();
+        let (staged, device) = view.run(move || StagedMount::create(&path, &source))?;
         let attach = || -> io::Result<Self> {
             let mut config = fuser::Config::default();
             config.n_threads = Some(THREAD_COUNT);
             let handler = RequestHandler::new(Arc::clone(&shared));
             let session = Session::from_fd(handler, device, SessionACL::All, config)?.spawn()?;
             shared.notifier.get_or_init(|| session.notifier());
-            let (source, target) = (
-                root.join(METADATA_DIRECTORY),
-                staging_path.join(METADATA_DIRECTORY),
-            );
-            run_isolated(move || Ok(mount_bind(source, target)?))?;
-            let mount_id = read_mount_id(&open_path(&staging_path)?)?;
-            let device = read_device(&staging_path)?;
+            let (device, mounts) = view.run(move || {
+                io::Result::Ok((read_device(&staging_path)?, staged.assemble(binds)?))
+            })?;
+            let mount_id = read_mount_id(&mounts)?;
             shared.device.get_or_init(|| device);
-            staged.move_to(root)?;
+            attach_mounts(&mounts, root)?;
             mounting::detach_hidden_sandboxes(&shared.directory);
             let listener = Listener::start(
                 &get_descriptor_path(&shared.directory).join(CONTROL_SOCKET),
@@ -296,23 +314,46 @@ impl MountServer {
     }
 }
 
-/// Returns the locked mount directory, or `None` once another server answers.
-fn lock_directory(root: &Path) -> io::Result<Option<File>> {
+/// Opens the store of the leaf of the tree at `root`.
+fn open_store(
+    root: &Path,
+    root_path: &Arc<RootPath>,
+    view: &UncoveredView,
+    start_daemon: fn(&Path),
+) -> Result<StoreClient> {
+    let path = root.to_owned();
+    let Some(leaf_path) = view.run(move || find_linked_leaf(&path))? else {
+        let (path, root_path) = (root.join(METADATA_DIRECTORY), Arc::clone(root_path));
+        let directory = view.run(move || File::open(&path).at_path("open", &path))?;
+        return Ok(StoreClient::new(directory, move |_| {
+            root_path
+                .find_path()
+                .iter()
+                .for_each(|path| start_daemon(path));
+        }));
+    };
+    let directory = File::open(&leaf_path).at_path("open", &leaf_path)?;
+    Ok(StoreClient::new(directory, move |directory| {
+        // The descriptor follows a leaf that moves. Its path is `/` once the leaf's first tree has been unmounted.
+        let path = fs::read_link(get_descriptor_path(directory)).unwrap_or_default();
+        path.parent().or(leaf_path.parent()).map(start_daemon);
+    }))
+}
+
+/// Returns the locked mount directory with the view that has it, or `None` once another server answers.
+fn lock_directory(root: &Path) -> io::Result<Option<(File, UncoveredView)>> {
     let mut last_error = io::ErrorKind::TimedOut.into();
+    let mut private_view = None;
     for _ in 0..MAX_LOCK_ATTEMPT_COUNT {
         if is_served(root) {
             return Ok(None);
         }
-        detach_dead_mount(root)?;
-        match File::open(root.join(MOUNT_DIRECTORY)) {
-            Ok(directory) => match directory.try_lock() {
-                // A descriptor that was opened through the last server's mount has no path now.
-                Ok(()) if read_mount_id(&directory)? == read_mount_id(&open_path(root)?)? => {
-                    return Ok(Some(directory));
-                }
-                Ok(()) | Err(TryLockError::WouldBlock) => {}
-                Err(TryLockError::Error(error)) => return Err(error),
-            },
+        let view = private_view.take();
+        let view = view.map_or_else(|| UncoveredView::create(root), Ok)?;
+        let path = root.to_owned();
+        match view.run(move || try_lock_directory(&path)) {
+            Ok(Some(directory)) => return Ok(Some((directory, view))),
+            Ok(None) => {}
             Err(error)
                 if matches!(
                     error.kind(),
@@ -323,13 +364,26 @@ fn lock_directory(root: &Path) -> io::Result<Option<File>> {
             }
             Err(error) => return Err(error),
         }
+        private_view = Some(view).filter(UncoveredView::is_private);
         std::thread::sleep(LOCK_POLL_INTERVAL);
     }
     Err(last_error)
 }
 
+fn try_lock_directory(root: &Path) -> io::Result<Option<File>> {
+    let directory = File::open(root.join(MOUNT_DIRECTORY))?;
+    match directory.try_lock() {
+        // It may have been opened through the last server's mount.
+        Ok(()) if read_mount_id(&directory)? == read_mount_id(&open_path(root)?)? => {
+            Ok(Some(directory))
+        }
+        Ok(()) | Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
 /// Fails if the mount would hide files, which a process has created while the tree was not mounted.
-fn check_has_no_files(root: &Path) -> Result<()> {
+pub(super) fn check_has_no_files(root: &Path) -> Result<()> {
     let mut names = Vec::new();
     for entry in fs::read_dir(root).at_path("list directory", root)? {
         names.push(

@@ -5,14 +5,14 @@ use std::ffi::CString;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{
-    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change, mount_move,
-    unmount,
+    MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount,
+    mount_bind, mount_change, move_mount, open_tree, unmount,
 };
 use rustix::process::{getegid, geteuid};
 use weir_os::process::unshare_descriptors;
@@ -20,10 +20,12 @@ use weir_os::process::unshare_descriptors;
 use super::backing::get_descriptor_path;
 use super::requester::Requester;
 use crate::error::IoContext;
+use crate::mount::worker::Worker;
 use crate::{Error, Result};
 
 const DEVICE_PATH: &str = "/dev/fuse";
-const FILE_SYSTEM_TYPE: &str = "fuse.weir";
+pub(super) const MOUNT_TABLE_PATH: &str = "/proc/thread-self/mountinfo";
+pub(super) const FILE_SYSTEM_TYPE: &str = "fuse.weir";
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 
 /// The ids of the threads of [`run_isolated`].
@@ -51,19 +53,22 @@ fn open_device() -> Result<File> {
 }
 
 /// A FUSE mount that is not at its root yet. Its bind mounts are made here, so that all appear there at once.
-pub(super) struct StagedMount<'a> {
-    path: &'a Path,
-    /// The parent of `path`, which the mount hides once it has moved.
+pub(super) struct StagedMount {
+    path: PathBuf,
+    /// The parent of `path`.
     parent: OwnedFd,
 }
 
-impl<'a> StagedMount<'a> {
-    /// Mounts at `path`, and returns the connection.
-    pub(super) fn create(path: &'a Path) -> Result<(Self, OwnedFd)> {
+impl StagedMount {
+    /// Mounts at `path` with the name `source`, and returns the connection.
+    pub(super) fn create(path: &Path, source: &str) -> Result<(Self, OwnedFd)> {
         let device = open_device()?;
         let parent = open_path(path.parent().expect("the path is absolute"))
             .at_path("open the parent of", path)?;
-        let staged = Self { path, parent };
+        let staged = Self {
+            path: path.to_owned(),
+            parent,
+        };
         // An earlier server may have been killed here.
         staged.detach_all();
         let options = format!(
@@ -79,7 +84,7 @@ impl<'a> StagedMount<'a> {
             mount_change(path, MountPropagationFlags::PRIVATE)?;
             let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
             Ok(mount(
-                "weir",
+                source,
                 path,
                 FILE_SYSTEM_TYPE,
                 flags,
@@ -95,10 +100,21 @@ impl<'a> StagedMount<'a> {
         }
     }
 
-    pub(super) fn move_to(self, root: &Path) -> io::Result<()> {
-        mount_move(self.path, root)?;
-        // The staging mount was private. Other namespaces follow a shared one, as they follow any directory.
-        Ok(mount_change(root, MountPropagationFlags::SHARED)?)
+    /// Binds each source directory of `binds` to its name in the mount. Returns all mounts, detached.
+    pub(super) fn assemble(self, binds: Vec<(PathBuf, &'static str)>) -> io::Result<OwnedFd> {
+        let path = self.path.clone();
+        run_isolated(move || {
+            for (source, name) in binds {
+                mount_bind(source, path.join(name))?;
+                // As a peer of `source`, it would pass its own submounts on to where no path leads.
+                mount_change(path.join(name), MountPropagationFlags::PRIVATE)?;
+            }
+            Ok(())
+        })?;
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE
+            | OpenTreeFlags::OPEN_TREE_CLOEXEC
+            | OpenTreeFlags::AT_RECURSIVE;
+        Ok(open_tree(CWD, &self.path, flags)?)
     }
 
     fn detach_all(&self) {
@@ -108,10 +124,29 @@ impl<'a> StagedMount<'a> {
     }
 }
 
-impl Drop for StagedMount<'_> {
+impl Drop for StagedMount {
     fn drop(&mut self) {
         self.detach_all();
     }
+}
+
+/// Attaches the detached `mounts` at `root`. They go beneath a dead mount there, so that the path never leads to the
+/// covered directory.
+pub(super) fn attach_mounts(mounts: &OwnedFd, root: &Path) -> io::Result<()> {
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+    let beneath_flags = flags | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    let dead_mount = open_dead_mount(root)?;
+    // This fails if another process has detached the dead mount meanwhile.
+    let is_beneath = (dead_mount.as_ref())
+        .is_some_and(|dead_mount| move_mount(mounts, "", dead_mount, "", beneath_flags).is_ok());
+    if let Some(dead_mount) = dead_mount {
+        detach_mount(&dead_mount)?;
+    }
+    if !is_beneath {
+        move_mount(mounts, "", open_path(root)?, "", flags)?;
+    }
+    // The staging mount was private. Other namespaces follow a shared one, as they follow any directory.
+    Ok(mount_change(root, MountPropagationFlags::SHARED)?)
 }
 
 /// Detaches the daemon's views of sandboxed trees that a new mount has hidden. No path leads to them, so nothing else could,
@@ -171,24 +206,26 @@ pub fn find_dead_mount(directory: &Path) -> Option<&Path> {
 }
 
 pub(in crate::mount) fn detach_dead_mount(root: &Path) -> io::Result<()> {
-    if let Some(directory) = open_dead_mount(root)? {
-        // The descriptor names this mount, also if another process has replaced it meanwhile.
-        match unmount(get_descriptor_path(&directory), UnmountFlags::DETACH) {
-            Ok(()) | Err(Errno::INVAL) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(())
+    open_dead_mount(root)?.map_or(Ok(()), |directory| detach_mount(&directory).map(drop))
 }
 
-fn open_dead_mount(root: &Path) -> io::Result<Option<OwnedFd>> {
+/// Detaches the mount whose root is `directory`, and no other that has replaced it. Returns false if it is not attached
+/// here, or is locked.
+pub(in crate::mount) fn detach_mount(directory: &OwnedFd) -> io::Result<bool> {
+    match unmount(get_descriptor_path(directory), UnmountFlags::DETACH) {
+        Err(Errno::INVAL) => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
+}
+
+pub(in crate::mount) fn open_dead_mount(root: &Path) -> io::Result<Option<OwnedFd>> {
     if !is_disconnected(rustix::fs::statfs(root)) {
         return Ok(None);
     }
     let directory = rustix::fs::open(root, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let id_field = format!("{} ", read_mount_id(&directory)?);
     let type_field = format!(" - {FILE_SYSTEM_TYPE} ");
-    let is_tree = String::from_utf8_lossy(&fs::read("/proc/thread-self/mountinfo")?)
+    let is_tree = String::from_utf8_lossy(&fs::read(MOUNT_TABLE_PATH)?)
         .lines()
         .any(|line| line.starts_with(&id_field) && line.contains(&type_field));
     Ok((is_tree && is_disconnected(rustix::fs::fstatfs(&directory))).then_some(directory))
@@ -205,18 +242,27 @@ fn is_disconnected<T>(result: rustix::io::Result<T>) -> bool {
 pub(super) fn run_isolated<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    let thread = std::thread::Builder::new().spawn(move || {
+    IsolatedThread::start()?.run(work)
+}
+
+/// A thread for repeated calls of [`run_isolated`], which then cannot fail at a limit on threads.
+pub(super) struct IsolatedThread(Worker);
+
+impl IsolatedThread {
+    pub(super) fn start() -> io::Result<Self> {
         // SAFETY: the thread uses only descriptors that it opens.
-        unsafe { unshare_descriptors() }?;
-        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-        ISOLATED_THREAD_IDS.lock().insert(thread_id);
-        let result = work();
-        ISOLATED_THREAD_IDS.lock().remove(&thread_id);
-        result
-    })?;
-    thread
-        .join()
-        .map_err(|_| io::Error::other("an isolated thread panicked"))?
+        Worker::start(|| unsafe { unshare_descriptors() }).map(Self)
+    }
+
+    pub(super) fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.0.run(move || {
+            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+            ISOLATED_THREAD_IDS.lock().insert(thread_id);
+            let result = work();
+            ISOLATED_THREAD_IDS.lock().remove(&thread_id);
+            result
+        })
+    }
 }
 
 pub(super) fn is_isolated_thread(requester: Requester) -> bool {

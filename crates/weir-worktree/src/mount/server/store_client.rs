@@ -1,10 +1,9 @@
 //! Reads stored files from the process that owns the leaf, and has a daemon started if there is none.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::num::NonZeroUsize;
 use std::os::fd::OwnedFd;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -44,9 +43,7 @@ type Layout = Arc<[(Id, u64)]>;
 
 pub(super) struct StoreClient {
     leaf_directory: File,
-    /// The path at which `leaf_directory` was opened.
-    leaf_path: PathBuf,
-    start_daemon: fn(&Path),
+    start_daemon: Box<dyn Fn(&File) + Send + Sync>,
     last_daemon_start_time: Mutex<Option<Instant>>,
     idle_channels: Mutex<Vec<Channel>>,
     blobs: Mutex<LruCache<Id, Bytes>>,
@@ -56,18 +53,20 @@ pub(super) struct StoreClient {
 }
 
 impl StoreClient {
-    /// `start_daemon` must not block.
-    pub(super) fn open(leaf_path: &Path, start_daemon: fn(&Path)) -> io::Result<Self> {
-        Ok(Self {
-            leaf_directory: File::open(leaf_path)?,
-            leaf_path: leaf_path.to_owned(),
-            start_daemon,
+    /// `start_daemon` gets `leaf_directory`, and must not block.
+    pub(super) fn new(
+        leaf_directory: File,
+        start_daemon: impl Fn(&File) + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            leaf_directory,
+            start_daemon: Box::new(start_daemon),
             last_daemon_start_time: Mutex::default(),
             idle_channels: Mutex::default(),
             blobs: Mutex::new(LruCache::new(CACHED_BLOB_COUNT)),
             objects: Mutex::default(),
             layouts: Mutex::new(LruCache::new(CACHED_LAYOUT_COUNT)),
-        })
+        }
     }
 
     /// Returns the length of each of `contents`.
@@ -281,13 +280,9 @@ impl StoreClient {
         let mut last_time = self.last_daemon_start_time.lock();
         if last_time.is_none_or(|time| time.elapsed() > DAEMON_START_INTERVAL) {
             *last_time = Some(Instant::now());
-            // The descriptor follows a leaf that moves. Its path is `/` once the leaf's first tree has been unmounted.
-            let path = fs::read_link(get_descriptor_path(&self.leaf_directory)).unwrap_or_default();
-            if let Some(clone_root) = path.parent().or(self.leaf_path.parent()) {
-                // This thread may be pinned for a search.
-                reset_scheduling(rustix::thread::gettid());
-                (self.start_daemon)(clone_root);
-            }
+            // This thread may be pinned for a search.
+            reset_scheduling(rustix::thread::gettid());
+            (self.start_daemon)(&self.leaf_directory);
         }
     }
 }

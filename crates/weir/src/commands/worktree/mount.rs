@@ -6,6 +6,7 @@ use std::process::Stdio;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use weir_console::console::{try_write_stdout, write_stdout};
 use weir_console::context::CommandContext;
 use weir_console::memory::HeapTrimmer;
 use weir_console::process::{build_detached_command, unblock_signals};
@@ -20,6 +21,11 @@ pub(super) fn run_mount(foreground: bool, context: &CommandContext) -> ApiResult
         start_mount_server(root)?;
         return print_state(root, true, context);
     }
+    serve_tree(root, context)
+}
+
+/// Mounts the tree at the canonical path `root`, and serves it in this process.
+pub(crate) fn serve_tree(root: &Path, context: &CommandContext) -> ApiResult<()> {
     weir_console::logging::initialize_logging(false)?;
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     unblock_signals();
@@ -30,7 +36,7 @@ pub(super) fn run_mount(foreground: bool, context: &CommandContext) -> ApiResult
     let stop_server = server.create_stopper();
     std::thread::Builder::new().spawn(move || signals.forever().next().map(|_| stop_server()))?;
     // The process that started the server may have been killed.
-    let _ = print_state(root, true, context);
+    let _ = try_write_stdout(format_state(root, true, context).as_bytes());
     Ok(server.run(|| heap_trimmer.trim_if_grown())?)
 }
 
@@ -51,9 +57,15 @@ fn find_location(context: &CommandContext) -> ApiResult<Location> {
 }
 
 fn print_state(root: &Path, is_mounted: bool, context: &CommandContext) -> ApiResult<()> {
+    Ok(write_stdout(
+        format_state(root, is_mounted, context).as_bytes(),
+    )?)
+}
+
+fn format_state(root: &Path, is_mounted: bool, context: &CommandContext) -> String {
     let document = json!({ "directory": LocalPath::from(root), "mounted": is_mounted });
     let state = if is_mounted { "mounted" } else { "not mounted" };
-    context.print_result(&document, || format!("{} is {state}.", root.display()))
+    context.format_result(&document, || format!("{} is {state}.", root.display()))
 }
 
 /// Another process does it, since the server must not wait for its own mount.

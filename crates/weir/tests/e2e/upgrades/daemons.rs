@@ -200,6 +200,14 @@ fn an_older_mount_server_keeps_open_files_and_edits_and_the_next_mount_replaces_
     leaf.run_json(&["worktree", "mount"]);
     assert_ne!(read_server_binary(), previous_binary);
     assert_eq!(leaf.read_file("uncommitted"), "uncommitted");
+
+    // The previous release has made `.git` a symlink.
+    let path = leaf.directory.join("lint");
+    std::fs::rename(leaf.directory.join("uncommitted"), &path).unwrap();
+    std::fs::write(&path, "#!/bin/sh\nexit 1").unwrap();
+    std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    leaf.run_json(&["status"]);
+    crate::working_tree::mount_points::assert_git_directory_is_plain(&leaf);
 }
 
 #[test]

@@ -24,12 +24,12 @@ pub(super) fn kill_server(agent: &Agent) {
     wait_until("the server has exited", || !is_process_running(pid));
 }
 
-fn list_changed_paths(agent: &Agent) -> Vec<String> {
+pub(super) fn list_changed_paths(agent: &Agent) -> Vec<String> {
     collect_field(&agent.run_json(&["status"])["changes"], "path")
 }
 
 /// Returns the output of the shell command `script`, which must succeed.
-fn run_script(agent: &Agent, script: &str) -> String {
+pub(super) fn run_script(agent: &Agent, script: &str) -> String {
     let mut command = Command::new("sh");
     command.args(["-ec", script]).current_dir(&agent.directory);
     command
@@ -357,7 +357,7 @@ fn writers_that_never_stop_storing_through_mappings_block_no_commit() {
 }
 
 /// Returns a leaf, and its mounted tree, which has the committed `file`.
-fn add_mounted_tree(cluster: &Cluster) -> (Agent, Agent) {
+pub(super) fn add_mounted_tree(cluster: &Cluster) -> (Agent, Agent) {
     let leaf = cluster.clone_agent("leaf", &[]);
     leaf.write_file("file", "old");
     leaf.commit_and_push("Start");
@@ -442,7 +442,7 @@ fn sandbox_leaves_it_to_the_daemon_to_replace_a_killed_server() {
 }
 
 #[test]
-fn a_command_in_a_replaced_mount_says_how_to_enter_the_new_one() {
+fn a_command_in_a_replaced_mount_runs_in_the_new_one_and_says_how_to_enter_it() {
     if !can_mount_trees() {
         return;
     }
@@ -452,15 +452,19 @@ fn a_command_in_a_replaced_mount_says_how_to_enter_the_new_one() {
     let output = run_script(
         &agent,
         &format!(
-            r#"kill -KILL $(cat .weir/mount/server.pid)
-            while stat -f . >/dev/null 2>&1; do sleep 0.02; done
-            "{weir}" -C "$PWD" status
-            "{weir}" status 2>&1 && exit 1
-            cd "$PWD"
-            "{weir}" status"#
+            r#"root=$PWD; mkdir sub; cd sub; echo new >edit
+            for _ in 1 2; do
+                pid=$(cat "$root/.weir/mount/server.pid")
+                kill -KILL $pid
+                while grep -qsv ') Z ' /proc/$pid/task/*/stat; do sleep 0.02; done
+                "{weir}" -C "$root" status >/dev/null
+            done
+            PWD=/ "{weir}" commit -m Edit edit 2>&1"#
         ),
     );
     assert!(output.contains(r#"run `cd "$PWD"`"#), "{output}");
+    let file = agent.run_json(&["cat", "HEAD", "sub/edit"]);
+    assert_eq!(file["content"], "new\n");
 }
 
 /// Stores `text`, which has the file's length, through a mapping that is not synced.
@@ -524,7 +528,7 @@ fn store_through_a_mapping_is_not_lost_silently_with_a_killed_server() {
 }
 
 #[test]
-fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() {
+fn mark_of_a_mapped_file_follows_a_rename_spares_closed_files_and_only_warns_of_ignored_ones() {
     if !can_mount_trees() {
         return;
     }
@@ -549,10 +553,12 @@ fn mark_of_a_mapped_file_follows_a_rename_and_spares_closed_and_ignored_files() 
         agent.run_json(&["worktree", "mount"]);
     }
     run_script(&agent, "mv new moved");
-    assert_eq!(list_damaged_paths(&agent), ["moved"]);
+    assert_eq!(list_damaged_paths(&agent), ["ignored", "moved"]);
     assert_eq!(agent.read_file("closed"), "own");
 
     agent.run_json(&["commit", "-m", "Keep the file", "--allow", "moved"]);
+    assert_eq!(list_damaged_paths(&agent), ["ignored"]);
+    run_script(&agent, "touch ignored");
     let _mapping = store_through_mapping(&agent, "moved", "end");
     agent.run_json(&["worktree", "unmount"]);
     assert_eq!(list_damaged_paths(&agent), [""; 0]);

@@ -1,0 +1,201 @@
+//! The path of a mounted tree never leads to the directory that the mount covers, and has a `.git` like any other.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use super::mounts::{add_mounted_tree, kill_server, list_changed_paths, run_script};
+use crate::git_directory::GitUser;
+use crate::support::{
+    Agent, Cluster, CommandExt, Signal, build_command, can_mount_trees, send_signal, wait_until,
+};
+
+/// How long a test holds back the next server.
+const LOCK_DURATION: Duration = Duration::from_secs(3);
+
+/// Sets its flag also after a panic.
+struct StopGuard<'a>(&'a AtomicBool);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Runs `test` while another thread repeats `operation`.
+fn run_beside(operation: impl Fn() + Sync, test: impl FnOnce()) {
+    let is_stopped = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_stopped.load(Ordering::Relaxed) {
+                operation();
+            }
+        });
+        let _guard = StopGuard(&is_stopped);
+        test();
+    });
+}
+
+#[test]
+fn no_write_reaches_the_mount_point_while_a_killed_server_is_replaced() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    // Without a daemon, only the command below starts a server.
+    leaf.run_json(&["daemon", "stop"]);
+    let server_lock = File::open(agent.directory.join(".weir/mount")).unwrap();
+    let pid = agent.read_file(".weir/mount/server.pid");
+    send_signal(pid.trim().parse().unwrap(), Signal::KILL);
+    server_lock.lock().unwrap();
+
+    let root = agent.directory.to_str().unwrap();
+    let has_written = std::thread::scope(|scope| {
+        scope.spawn(|| leaf.run_json(&["-C", root, "worktree", "mount"]));
+        let (path, deadline) = (agent.directory.join("new"), Instant::now() + LOCK_DURATION);
+        while fs::write(&path, "").is_err() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let has_written = fs::remove_file(&path).is_ok();
+        drop(server_lock);
+        has_written
+    });
+    assert!(!has_written, "a write has reached the mount point");
+    assert_eq!(agent.read_file("file"), "old");
+}
+
+#[test]
+fn reader_sees_the_files_or_an_error_through_repeated_kills_which_leave_one_mount() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--mount"]);
+    agent.write_file("file", "content");
+    agent.commit_and_push("Start");
+    let device = cluster.get_root().metadata().unwrap().dev();
+    let check_path = || {
+        for path in ["file", ".git/HEAD", ".weir/mount"] {
+            let result = agent.directory.join(path).metadata();
+            let is_absent = result.is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
+            assert!(!is_absent, "{path}");
+        }
+        assert!(!(agent.directory.metadata()).is_ok_and(|metadata| metadata.dev() == device));
+        std::thread::sleep(Duration::from_micros(100));
+    };
+    run_beside(check_path, || {
+        for _ in 0..5 {
+            kill_server(&agent);
+            wait_until("the tree is mounted", || {
+                agent.run(&["status"]).exit_status == Some(0)
+            });
+        }
+    });
+    // The server must find its leaf to start a daemon.
+    agent.run_json(&["daemon", "stop"]);
+    assert_eq!(agent.read_file("file"), "content");
+    agent.run_json(&["worktree", "unmount"]);
+    assert_eq!(agent.directory.metadata().unwrap().dev(), device);
+}
+
+#[test]
+fn tree_that_is_listed_while_it_is_added_has_its_files() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, _agent) = add_mounted_tree(&cluster);
+    let list_trees = || drop(leaf.run(&["worktree", "list"]));
+    run_beside(list_trees, || {
+        for index in 0..20 {
+            let name = format!("tree-{index}");
+            let path = format!("../{name}");
+            leaf.run_json(&["worktree", "add", "--mount", "--no-git", &path]);
+            let agent = Agent::new(cluster.get_root().join(&name), &name);
+            assert_eq!(agent.read_file("file"), "old");
+            agent.write_file("file", "new");
+            assert_eq!(list_changed_paths(&agent), ["file"]);
+            leaf.run_json(&["worktree", "remove", "--force", &path]);
+        }
+    });
+}
+
+#[test]
+fn server_outlives_the_reader_of_its_output() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    leaf.run_json(&["daemon", "stop"]);
+    agent.run_json(&["worktree", "unmount"]);
+    let mut command = build_command(["worktree", "mount", "--foreground", "-C"]);
+    let closed_pipe = std::io::pipe().unwrap().1;
+    command.arg(&agent.directory).stderr(Stdio::null());
+    let mut server = command.stdout(closed_pipe).spawn().unwrap();
+    wait_until("the server serves a file or has ended", || {
+        fs::read(agent.directory.join("file")).is_ok() || server.try_wait().unwrap().is_some()
+    });
+    leaf.run_json(&["-C", "../agent", "worktree", "unmount"]);
+    assert!(server.wait().unwrap().success());
+}
+
+#[test]
+fn clone_resumes_in_a_dead_mount() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (_leaf, _agent) = add_mounted_tree(&cluster);
+    let agent = cluster.clone_agent("clone", &["--mount"]);
+    agent.run_json(&["daemon", "stop"]);
+    // A killed clone leaves this marker.
+    let config = fs::read_to_string(cluster.get_client_config()).unwrap();
+    let repository = config.lines().find(|line| line.starts_with("repository"));
+    let repository = repository.unwrap().split('"').nth(1).unwrap();
+    agent.write_file(".weir/incomplete", format!("mounted {repository}"));
+    kill_server(&agent);
+    let resumed = cluster.clone_agent("clone", &["--mount"]);
+    assert_eq!(resumed.read_file("file"), "old");
+}
+
+#[test]
+fn git_finds_its_hooks_and_its_root_in_each_mount_and_after_a_new_git_directory() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    run_script(&agent, "printf '#!/bin/sh\\nexit 1' >lint; chmod +x lint");
+    for script in ["", "weir worktree unmount", "rm -rf .git || weir git init"] {
+        run_script(&agent, &script.replace("weir", env!("CARGO_BIN_EXE_weir")));
+        leaf.run_json(&["-C", "../agent", "status"]);
+        assert_git_directory_is_plain(&agent);
+    }
+    // A copy of each shared pack would have one link.
+    let packs = fs::read_dir(agent.directory.join(".git/objects/pack")).unwrap();
+    let mut link_counts = packs.map(|entry| entry.unwrap().metadata().unwrap().nlink());
+    assert!(link_counts.any(|count| count > 1));
+    fs::remove_file(agent.directory.join("lint")).unwrap();
+    leaf.run_json(&["worktree", "remove", "../agent"]);
+}
+
+/// `agent` must have the failing hook `lint`.
+pub fn assert_git_directory_is_plain(agent: &Agent) {
+    let git_directory = agent.directory.join(".git");
+    assert!(git_directory.symlink_metadata().unwrap().is_dir());
+    let root = agent.directory.canonicalize().unwrap();
+    let root = root.to_str().unwrap();
+    assert_eq!(agent.run_git("rev-parse --show-toplevel"), root);
+    let trees = agent.run_git("worktree list --porcelain");
+    assert!(trees.starts_with(&format!("worktree {root} ")), "{trees}");
+    let script = "mkdir -p .git/hooks; ln -sf ../../lint .git/hooks/pre-commit
+        git -c user.name=A -c user.email=a@example.com commit --allow-empty -m Unchecked || echo refused";
+    assert_eq!(run_script(agent, script), "refused\n");
+    let mut command = std::process::Command::new("git");
+    command.args(["status", "--short"]).current_dir(root);
+    assert_eq!(command.run().expect_success(), "?? lint\n");
+}
