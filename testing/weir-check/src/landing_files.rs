@@ -8,6 +8,8 @@ use crate::tree::Tree;
 
 /// The protected branch.
 pub(crate) const MAIN_BRANCH: &str = "main";
+/// The name of a failed request that is a `commit --push` which also lands.
+pub(crate) const LANDING_COMMIT_REQUEST: &str = "commit and land";
 /// The file in which tasks change slots. Edits of two slots merge, and different edits of one slot conflict.
 pub(crate) const SHARED_PATH: &str = "landing/shared.txt";
 pub(crate) const SLOT_COUNT: usize = 8;

@@ -4,15 +4,30 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::history::{History, LOSS_SEPARATOR};
 use super::{CONVERGENCE_LIMIT, Report};
+use crate::landing_files::LANDING_COMMIT_REQUEST;
 use crate::record::{Event, Fault, Record, Role, Time};
 
 /// The retryable failures of one node that a busy machine explains, in one period without faults.
 const MAX_UNEXPLAINED_FAILURE_COUNT: usize = 10;
+/// The names under which the load records landings, confirmations of tips and other requests that only a leader answers.
+const LEADER_REQUESTS: [&str; 11] = [
+    "land",
+    "close",
+    "pull",
+    "checks",
+    "/v1/landings",
+    "/v1/pauses",
+    "a tag",
+    "an allowed landing",
+    "a landing of another path",
+    "a landing of another branch",
+    LANDING_COMMIT_REQUEST,
+];
 
 /// Requires that retryable failures stop within P5's limit of the last fault. A fault lasts until the next fault record
 /// if that is a heal or a recovery, and otherwise ends at once. For a stopped hub, it lasts until the checker has read
-/// its disk, since the hub is started only then. That holds for other nodes only if several hubs were stopped together, and
-/// left no majority.
+/// its disk, since the hub is started only then. That holds for other nodes only if several hubs were stopped together: for
+/// [`LEADER_REQUESTS`] if they left no majority, and for every request if they left fewer than two hubs.
 fn check_failures_end(history: &History, report: &mut Report) {
     let mut last_fault_time = history.records.first().map_or(0, |record| record.end);
     let mut failure_counts: BTreeMap<(Time, &String), usize> = BTreeMap::new();
@@ -25,15 +40,18 @@ fn check_failures_end(history: &History, report: &mut Report) {
     let hub_count = (history.nodes.values())
         .filter(|node| node.role == Some(Role::Hub) && !node.is_removed)
         .count();
-    let leaves_no_majority = |start: &Time| {
+    let blocks_request = |start: &Time, request: &str| {
         let stopped_count = (inspections.iter())
             .filter(|(_, period)| period.start() == start)
             .count();
-        stopped_count > 1 && 2 * stopped_count >= hub_count
+        let running_count = hub_count.saturating_sub(stopped_count);
+        stopped_count > 1
+            && (running_count < 2
+                || (2 * running_count <= hub_count && LEADER_REQUESTS.contains(&request)))
     };
-    let follows_inspection = |node: &String, time: Time| {
+    let follows_inspection = |node: &String, request: &str, time: Time| {
         inspections.iter().any(|(name, period)| {
-            period.contains(&time) && (*name == node || leaves_no_majority(period.start()))
+            period.contains(&time) && (*name == node || blocks_request(period.start(), request))
         })
     };
     for record in &history.records {
@@ -46,10 +64,11 @@ fn check_failures_end(history: &History, report: &mut Report) {
             }
             Event::Failure {
                 node,
+                request,
                 is_retryable: true,
                 ..
             } if record.start > last_fault_time + CONVERGENCE_LIMIT
-                && !follows_inspection(node, record.start)
+                && !follows_inspection(node, request, record.start)
                 && history.nodes.get(node).is_none_or(|node| !node.is_removed) =>
             {
                 *failure_counts.entry((last_fault_time, node)).or_default() += 1;

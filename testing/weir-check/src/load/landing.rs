@@ -13,7 +13,9 @@ use super::Session;
 use super::agent::COMMAND_TIMEOUT_SECONDS;
 use super::api::Writer;
 use crate::client::{Cli, Hub, Response, get_field};
-use crate::landing_files::{LandingFiles, MAIN_BRANCH, SLOT_COUNT, format_slot_key};
+use crate::landing_files::{
+    LANDING_COMMIT_REQUEST, LandingFiles, MAIN_BRANCH, SLOT_COUNT, format_slot_key,
+};
 use crate::record::{Event, Expectation, Id, Time};
 use crate::tree::Tree;
 
@@ -103,7 +105,7 @@ impl<'a> LandingAgent<'a> {
             1 => {
                 self.check_out_main(&new_branch)?;
                 let id: Id = self
-                    .commit_edit(&["--push"])
+                    .commit_edit("commit", &["--push"])
                     .and_then(|document| self.get_field(&document, "id"))?;
                 // With `HEAD`, this would repeat a command that an earlier start of the agent has left unfinished.
                 let document = self.run_command(&["close", &id.to_string(), "--push"])?;
@@ -130,7 +132,7 @@ impl<'a> LandingAgent<'a> {
             4 | 5 => {
                 self.check_out_main(&[])?;
                 let start = self.session.recorder.get_time();
-                let document = self.commit_edit(&["--push"])?;
+                let document = self.commit_edit(LANDING_COMMIT_REQUEST, &["--push"])?;
                 let source = self.record_push(&document)?;
                 let is_paused = document["landings"][0]["reason"]
                     .as_str()
@@ -152,7 +154,7 @@ impl<'a> LandingAgent<'a> {
             }
             6 => {
                 self.check_out_main(&new_branch)?;
-                let document = self.commit_edit(&["--push"])?;
+                let document = self.commit_edit("commit", &["--push"])?;
                 self.record_push(&document)?;
                 // The second request must get the first one's landing, on any hub.
                 self.land_over_http(&document)?;
@@ -160,7 +162,7 @@ impl<'a> LandingAgent<'a> {
             }
             _ => {
                 self.check_out_main(&new_branch)?;
-                let document = self.commit_edit(&[])?;
+                let document = self.commit_edit("commit", &[])?;
                 self.land(self.get_field(&document, "id")?)?;
             }
         }
@@ -197,7 +199,7 @@ impl<'a> LandingAgent<'a> {
     }
 
     /// Changes this agent's file and often a slot, which also removes any conflict markers, and commits that.
-    fn commit_edit(&mut self, options: &[&str]) -> TaskResult<Value> {
+    fn commit_edit(&mut self, request: &str, options: &[&str]) -> TaskResult<Value> {
         self.pause();
         let mut files = LandingFiles::parse_tree(&Tree::read_directory(&self.cli.directory)?);
         let value = format!("{:x}", self.random.random::<u64>());
@@ -214,7 +216,7 @@ impl<'a> LandingAgent<'a> {
             message: message.clone(),
             files,
         });
-        self.run_command(&[&["commit", "-m", &message], options].concat())
+        self.run_named_command(request, &[&["commit", "-m", &message], options].concat())
     }
 
     /// Lands the checked-out `source`, and resolves most conflicts.
@@ -229,7 +231,7 @@ impl<'a> LandingAgent<'a> {
                 return Ok(());
             }
             start = recorder.get_time();
-            document = self.commit_edit(&["--push"])?;
+            document = self.commit_edit(LANDING_COMMIT_REQUEST, &["--push"])?;
             id_field = "landing_id";
             source = if is_conflict(&document) {
                 self.get_field(&self.run_command(&["status"])?, "id")?
@@ -331,7 +333,12 @@ impl<'a> LandingAgent<'a> {
     }
 
     fn run_command(&self, arguments: &[&str]) -> TaskResult<Value> {
-        send_with_retries(self.session, arguments[0], || {
+        self.run_named_command(arguments[0], arguments)
+    }
+
+    /// Runs a command, and records its failures under the name `request`.
+    fn run_named_command(&self, request: &str, arguments: &[&str]) -> TaskResult<Value> {
+        send_with_retries(self.session, request, || {
             (
                 &self.cli.node,
                 self.cli.run_command(COMMAND_TIMEOUT_SECONDS, arguments),

@@ -283,12 +283,18 @@ fn retryable_failures_must_end_after_the_last_fault() {
     assert_violations(build_failures(61_000).chain([heal]), &[]);
 }
 
-/// Checks a history of `hub_count` hubs in which `node` fails from `start` on, and the disks of `stopped_hubs` are read
+/// Checks a history of `hub_count` hubs in which `node` fails `request` from `start` on, and the disks of `stopped_hubs` are read
 /// together until 90,000.
-fn has_endless_retries(hub_count: usize, stopped_hubs: &[&str], node: &str, start: Time) -> bool {
+fn has_endless_retries(
+    hub_count: usize,
+    stopped_hubs: &[&str],
+    node: &str,
+    request: &str,
+    start: Time,
+) -> bool {
     let failure = Event::Failure {
         node: node.into(),
-        request: "push".into(),
+        request: request.into(),
         code: "transport".into(),
         message: String::new(),
         is_retryable: true,
@@ -322,15 +328,54 @@ fn has_endless_retries(hub_count: usize, stopped_hubs: &[&str], node: &str, star
 
 #[test]
 fn an_inspection_of_a_disk_explains_only_the_failures_of_its_hub() {
-    assert!(!has_endless_retries(2, &["hub-1"], "hub-1", 70_000));
-    assert!(has_endless_retries(2, &["hub-1"], "hub-2", 70_000));
-    assert!(has_endless_retries(2, &["hub-1"], "hub-1", 151_000));
+    assert!(!has_endless_retries(2, &["hub-1"], "hub-1", "push", 70_000));
+    assert!(has_endless_retries(2, &["hub-1"], "hub-2", "push", 70_000));
+    assert!(has_endless_retries(2, &["hub-1"], "hub-1", "push", 151_000));
 }
 
 #[test]
 fn inspections_explain_the_failures_of_other_nodes_only_without_a_majority() {
     let stopped_hubs = ["hub-1", "hub-2"];
-    assert!(!has_endless_retries(4, &stopped_hubs, "leaf", 70_000));
-    assert!(has_endless_retries(4, &stopped_hubs, "leaf", 151_000));
-    assert!(has_endless_retries(5, &stopped_hubs, "leaf", 70_000));
+    assert!(!has_endless_retries(
+        4,
+        &stopped_hubs,
+        "leaf",
+        "land",
+        70_000
+    ));
+    assert!(has_endless_retries(
+        4,
+        &stopped_hubs,
+        "leaf",
+        "land",
+        151_000
+    ));
+    assert!(has_endless_retries(
+        5,
+        &stopped_hubs,
+        "leaf",
+        "land",
+        70_000
+    ));
+}
+
+#[test]
+fn inspections_explain_failed_pushes_only_if_fewer_than_two_hubs_run() {
+    let stopped_hubs = ["hub-1", "hub-2"];
+    for request in ["push", "commit", "/v1/push", "/v1/manifests", "checkout"] {
+        assert!(has_endless_retries(
+            4,
+            &stopped_hubs,
+            "leaf",
+            request,
+            70_000
+        ));
+        assert!(!has_endless_retries(
+            3,
+            &stopped_hubs,
+            "leaf",
+            request,
+            70_000
+        ));
+    }
 }
