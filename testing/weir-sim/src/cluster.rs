@@ -220,9 +220,6 @@ impl Cluster {
 
     /// Stops a machine permanently.
     pub(crate) fn retire_node(&mut self, node_index: NodeIndex) {
-        self.nodes[node_index].was_reconfiguring_at_retirement = self
-            .get_consensus_status(node_index)
-            .is_some_and(|status| status.is_reconfiguring);
         self.nodes[node_index].is_retired = true;
         self.stop_node(node_index, true, Duration::ZERO);
     }

@@ -77,21 +77,3 @@ pub(crate) fn has_majority(cluster: &Cluster) -> bool {
     };
     !configurations.is_empty() && configurations.iter().all(has_majority)
 }
-
-/// Whether a running hub has applied a configuration of two voters, of which one died permanently during a change of
-/// the voters. That change can reach the running hubs after the death, so [`has_majority`] may not have seen it then.
-pub(crate) fn has_dead_voter_after_demotion(cluster: &Cluster) -> bool {
-    let has_died_reconfiguring = |name: &String| {
-        (cluster.nodes.iter())
-            .any(|node| node.name == *name && node.was_reconfiguring_at_retirement)
-    };
-    cluster
-        .select_nodes(Node::is_hub)
-        .into_iter()
-        .filter_map(|node_index| cluster.get_consensus_status(node_index))
-        .any(|status| {
-            status.voters.len() == 2
-                && !status.learners.is_empty()
-                && status.voters.iter().any(has_died_reconfiguring)
-        })
-}

@@ -106,8 +106,6 @@ pub(crate) struct Node {
     pub has_power: bool,
     /// Whether the machine is permanently lost.
     pub is_retired: bool,
-    /// Whether the hub was changing the voters when it was permanently lost.
-    pub was_reconfiguring_at_retirement: bool,
     pub clock_offset: Duration,
     /// Whether any process on this disk has left the recovering state.
     pub has_ever_answered: bool,
@@ -138,7 +136,6 @@ impl Node {
             process_number: 0,
             has_power: true,
             is_retired: false,
-            was_reconfiguring_at_retirement: false,
             clock_offset: Duration::ZERO,
             has_ever_answered: false,
             is_degraded: false,

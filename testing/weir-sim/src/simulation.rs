@@ -13,7 +13,7 @@ use crate::checkers::{
 };
 use crate::cluster::{Cluster, Observation};
 use crate::faults::{FaultInjector, end_faults, reclone_damaged_leaves};
-use crate::group::{find_leader, has_dead_voter_after_demotion, has_majority, is_group_settled};
+use crate::group::{find_leader, has_majority, is_group_settled};
 use crate::operator::Operator;
 use crate::report::{CheckResult, require};
 use crate::scheduler::Event;
@@ -121,8 +121,6 @@ impl Simulation {
             self.run_until(deadline.min(now + interval))?;
             self.advance_membership_change()?;
             reclone_damaged_leaves(&mut self.cluster)?;
-            self.is_majority_lost |=
-                self.cluster.scenario.has_dead_hub && has_dead_voter_after_demotion(&self.cluster);
             match self.check_convergence() {
                 Err(violation) if self.cluster.scheduler.now < deadline => {
                     self.cluster

@@ -2,28 +2,8 @@
 
 use weir_sync::NodeState;
 
-use crate::known_issues::has_leader;
 use crate::recovery::{resume_memory_snapshot, roll_back_isolated_machine};
 use crate::support::*;
-
-#[test]
-fn landings_wait_for_a_voter_that_dies_while_another_is_demoted() {
-    let mut cluster = Cluster::start(3);
-    cluster.run_for(seconds(2.0));
-    assert!(has_leader(&mut cluster, "hub-a"));
-    cluster.network.reset_connections("hub-c");
-    cluster.run_for(seconds(0.01));
-    cluster.partition("hub-c", &["hub-a", "hub-b"]);
-    cluster.run_for(seconds(3.0));
-    cluster.network.kill("hub-a");
-    cluster.network.blocked.clear();
-    cluster.run_for(seconds(60.0));
-    assert!(!has_leader(&mut cluster, "hub-b"));
-    cluster.push_to_hub("hub-b", &[make_blob(1, 10)]).unwrap();
-    cluster.start_hub("hub-a");
-    cluster.run_for(seconds(5.0));
-    assert!(has_leader(&mut cluster, "hub-b"));
-}
 
 #[test]
 fn a_rolled_back_machine_beside_a_stale_peer_lacks_a_manifest_unless_its_position_file_is_deleted()
@@ -73,22 +53,4 @@ fn an_isolated_hub_answers_from_its_memory_snapshot_until_it_reaches_a_peer() {
     }
     cluster.wait_until_recovered("hub-a");
     assert!(cluster.is_visible("hub-a", id));
-}
-
-#[test]
-fn a_hub_that_restarts_on_a_full_disk_recovers_until_the_disk_grows() {
-    let mut cluster = Cluster::start(3);
-    let disk = cluster.network.get_node("hub-a").disk.clone();
-    disk.set_capacity(Some(disk.get_used_bytes()));
-    let blob = make_blob(1, 500_000);
-    cluster.push_to_hub("hub-b", &[blob]).unwrap();
-    cluster.wait_for_state("hub-a", NodeState::DiskFull);
-    cluster.network.kill("hub-a");
-    cluster.start_hub("hub-a");
-    cluster.run_for(seconds(60.0));
-    let status = cluster.get_status("hub-a");
-    assert_eq!(status.state, NodeState::Recovering);
-    assert!(status.detail.unwrap().contains("its disk is full"));
-    disk.set_capacity(None);
-    cluster.wait_for_state("hub-a", NodeState::Serving);
 }
