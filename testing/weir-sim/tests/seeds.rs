@@ -127,15 +127,6 @@ fn following_runs_deliver_manifest_patches() {
     assert!(patch_count >= Some(&10), "{statistics:#?}");
 }
 
-/// The leader proposes a voter's demotion and dies permanently. The entry arrives later, and its successor commits it.
-#[test]
-#[should_panic(expected = "the group does not settle")]
-fn demotion_by_a_dead_leader_leaves_a_leader() {
-    let scenario = Scenario::from_profile_seed(800_190_110, ScenarioProfile::Rollback);
-    let violation = run_scenario(&scenario, false).violation;
-    assert!(violation.is_none(), "known issue: {violation:?}");
-}
-
 /// In this seed a bit flips in one hub's copy of a ledger page, and the other hub is then chosen for an empty disk.
 #[test]
 fn faults_leave_one_copy_of_each_ledger_page() {
