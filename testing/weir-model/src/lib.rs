@@ -13,11 +13,14 @@ mod removal;
 mod runner;
 mod tips;
 
+use std::time::Duration;
+
 pub use runner::Summary;
 
 /// Runs the checks whose names start with one of `prefixes`, and prints each outcome with any counterexample.
-pub fn run_checks(prefixes: &[String], thread_count: usize) -> Summary {
-    let mut runner = runner::Runner::new(prefixes.to_vec(), thread_count);
+/// An exhaustive search that takes longer than `timeout` is reported as unfinished.
+pub fn run_checks(prefixes: &[String], thread_count: usize, timeout: Option<Duration>) -> Summary {
+    let mut runner = runner::Runner::new(prefixes.to_vec(), thread_count, timeout);
     recovery::run_checks(&mut runner);
     landing::run_checks(&mut runner);
     tips::run_checks(&mut runner);

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Parser;
 
@@ -14,11 +15,15 @@ struct Arguments {
     /// The number of search threads.
     #[arg(long, default_value = "6")]
     threads: NonZeroUsize,
+    /// The seconds after which an exhaustive search stops, and reports how many states it has reached.
+    #[arg(long)]
+    timeout: Option<u64>,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let summary = weir_model::run_checks(&arguments.prefixes, arguments.threads.get());
+    let timeout = arguments.timeout.map(Duration::from_secs);
+    let summary = weir_model::run_checks(&arguments.prefixes, arguments.threads.get(), timeout);
     if summary.check_count == 0 {
         eprintln!(
             "no check's name starts with any of {:?}",

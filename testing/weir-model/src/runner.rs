@@ -3,12 +3,14 @@
 use stateright::{Checker, Model, UniformChooser};
 use std::fmt::Debug;
 use std::hash::Hash;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Outcome {
     Holds,
     Fails,
+    /// The search met its timeout, and had found no violation.
+    Unfinished,
 }
 
 /// The result of a run.
@@ -23,14 +25,21 @@ pub struct Summary {
 pub(crate) struct Runner {
     prefixes: Vec<String>,
     pub(crate) thread_count: usize,
+    /// The limit of each exhaustive search.
+    pub(crate) timeout: Option<Duration>,
     pub(crate) summary: Summary,
 }
 
 impl Runner {
-    pub(crate) fn new(prefixes: Vec<String>, thread_count: usize) -> Self {
+    pub(crate) fn new(
+        prefixes: Vec<String>,
+        thread_count: usize,
+        timeout: Option<Duration>,
+    ) -> Self {
         Runner {
             prefixes,
             thread_count,
+            timeout,
             summary: Summary::default(),
         }
     }
@@ -66,7 +75,10 @@ impl Runner {
         if !self.is_selected(name) {
             return;
         }
-        let (start, builder) = (Instant::now(), model.checker());
+        let (start, mut builder) = (Instant::now(), model.checker());
+        if let Some(timeout) = self.timeout {
+            builder = builder.timeout(timeout);
+        }
         if expected == Outcome::Fails && name.starts_with("quick/") {
             self.report_search(name, expected, start, builder.spawn_bfs());
         } else {
@@ -113,6 +125,11 @@ impl Runner {
         let discovery = checker.discoveries().into_values().next();
         let actual = if discovery.is_some() {
             Outcome::Fails
+        } else if self
+            .timeout
+            .is_some_and(|timeout| start.elapsed() >= timeout)
+        {
+            Outcome::Unfinished
         } else {
             Outcome::Holds
         };

@@ -5,7 +5,7 @@ fn assert_expected_outcomes(groups: &[&str], expected_count: usize) {
         .iter()
         .map(|group| format!("quick/{group}/"))
         .collect();
-    let summary = weir_model::run_checks(&prefixes, 2);
+    let summary = weir_model::run_checks(&prefixes, 2, None);
     assert_eq!(summary.unexpected_names, Vec::<String>::new());
     assert_eq!(summary.check_count, expected_count);
 }
@@ -37,6 +37,11 @@ fn test_simpler_rules_fail_with_a_rollback() {
 #[test]
 fn test_two_rounds_waive_a_silent_voter_and_need_each_clause() {
     assert_expected_outcomes(&["silent-voter"], 6);
+}
+
+#[test]
+fn test_rollback_of_a_removed_voter_counts_as_a_loss_of_data() {
+    assert_expected_outcomes(&["removed-voter"], 2);
 }
 
 #[test]

@@ -186,3 +186,36 @@ fn test_removed_hub_that_was_rolled_back_does_not_report_in_rounds() {
     cluster.assert_no_leader("acd");
     cluster.assert_progress("ab");
 }
+
+/// With their old members, a, c and d are in the state of a power loss after which b does not start.
+#[test]
+#[should_panic(expected = "known issue: a rolled-back hub and two removed ones elect a leader")]
+fn test_hubs_that_are_rolled_back_with_their_members_elect_no_leader() {
+    let mut cluster = Cluster::form_group("abcd", 0);
+    let images = [cluster.copy_disk('a'), cluster.copy_disk('c')];
+    let mut old_membership = None;
+    cluster.update_membership(|membership| old_membership = Some(membership.clone()));
+    cluster.remove_hub('c');
+    cluster.remove_hub('d');
+    cluster.wait_for_voters("abc", "ab");
+    cluster.assert_progress("ab");
+    cluster.network.clear();
+    cluster.update_membership(|membership| *membership = old_membership.unwrap());
+    cluster.restore_hub('c', &images[1]);
+    cluster.restore_hub('a', &images[0]);
+    // The harness would fail at the new leader's first commit, so no append is delivered.
+    for _ in 0..400 {
+        for name in "acd".chars() {
+            cluster.advance_clock(name, TICK);
+            cluster.deliver_matching(|packet| {
+                packet.is_within("acd") && packet.kind != MessageKind::Append
+            });
+        }
+        assert!(
+            "acd"
+                .chars()
+                .all(|name| cluster.get_status(name).role != Role::Leader),
+            "known issue: a rolled-back hub and two removed ones elect a leader"
+        );
+    }
+}

@@ -266,15 +266,19 @@ fn is_repairing_disk_loss(model: &RecoveryModel, state: &State) -> bool {
     if model.solo_rule.is_some_and(|rule| rule.adds_replacement) {
         return state.nodes[model.node_count - 1].log.get_last_position() < state.solo_entry;
     }
+    let destroyed = model.select_nodes(state, |node| node.role == Role::Destroyed);
+    model.allows_disk_loss && get_remaining_voters(model, state) & destroyed != 0
+}
+
+/// Returns the voters of the committed configuration and of every later one.
+fn get_remaining_voters(model: &RecoveryModel, state: &State) -> NodeSet {
     let logs = (1..=model.max_term as usize).map(|term| get_committed_log(state, term));
     let log = logs.max_by_key(|log| log.len()).unwrap_or_default();
     let configurations = model
         .configurations
         .iter()
         .skip(log.list_membership_indexes().count());
-    let later_voters = configurations.fold(0, |set, voters| set | voters);
-    model.allows_disk_loss
-        && later_voters & model.select_nodes(state, |node| node.role == Role::Destroyed) != 0
+    configurations.fold(0, |set, voters| set | voters)
 }
 
 pub(super) fn add_fault_actions(
@@ -287,7 +291,11 @@ pub(super) fn add_fault_actions(
     if state.restart_count < model.max_restarts {
         actions.push(Action::Restart { node: id });
     }
-    let others_rolled_back = model.select_nodes(state, |other| other.is_rolled_back) & !(1 << id);
+    let mut others_rolled_back =
+        model.select_nodes(state, |other| other.is_rolled_back) & !(1 << id);
+    if model.ignores_removed_nodes {
+        others_rolled_back &= get_remaining_voters(model, state);
+    }
     let has_other_fault = others_rolled_back != 0 || is_repairing_disk_loss(model, state);
     if state.rollback_count < model.max_rollbacks && (model.allows_overlap || !has_other_fault) {
         for term in 0..=node.term {

@@ -42,6 +42,8 @@ pub(crate) struct RecoveryModel {
     pub(crate) max_rollbacks: u8,
     /// A node may be rolled back before another rolled-back node has recovered.
     pub(crate) allows_overlap: bool,
+    /// A rolled-back node that no later configuration lists does not keep another from being rolled back.
+    pub(crate) ignores_removed_nodes: bool,
     /// No hub recovers before the dead voters stop, so that all restarts are simultaneous.
     pub(crate) defers_recovery: bool,
     /// A rollback may keep the applied index while it drops later entries. This over-approximates
@@ -69,6 +71,7 @@ impl RecoveryModel {
             max_restarts: 0,
             max_rollbacks: 1,
             allows_overlap: false,
+            ignores_removed_nodes: false,
             defers_recovery: false,
             keeps_applied_index: true,
             has_initial_leader: false,

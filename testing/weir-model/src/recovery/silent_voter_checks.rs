@@ -11,6 +11,7 @@ pub(super) fn check_silent_voter(runner: &mut Runner) {
     check_mutants(runner);
     check_fixed_voters(runner);
     check_changing_voters(runner);
+    check_removed_voters(runner);
     for (name, expected, rule) in [
         ("progress", Holds, Rule::FINALIZED),
         ("no-progress-before-finalization", Fails, Rule::PRODUCTION),
@@ -99,5 +100,44 @@ fn check_changing_voters(runner: &mut Runner) {
             .with_configurations(configurations);
         let name = format!("random/silent-voter/{name}");
         runner.sample_model(&name, Holds, 100_000_000, model);
+    }
+}
+
+/// A removed voter is rolled back, and gets no entries again. Then a member is rolled back to the same configuration.
+fn check_removed_voters(runner: &mut Runner) {
+    // Columns: group, name, rule, nodes, terms, entries, configurations.
+    for (group, name, rule, node_count, terms, entries, configurations) in [
+        (
+            "quick",
+            "3-2",
+            Rule::PRODUCTION,
+            3,
+            2,
+            1,
+            &[0b111, 0b011][..],
+        ),
+        (
+            "full",
+            "2-3-2",
+            Rule::PRODUCTION,
+            3,
+            2,
+            2,
+            &[0b101, 0b111, 0b011],
+        ),
+        ("full", "4-3", Rule::FINALIZED, 4, 3, 1, &[0b1111, 0b0111]),
+    ] {
+        for (suffix, expected, ignores_removed_nodes) in [
+            ("overlap", Fails, true),
+            ("one-hub-at-a-time", Holds, false),
+        ] {
+            let mut model = RecoveryModel::new(rule, node_count, terms, entries)
+                .with_goal(Goal::Durability)
+                .with_faults(2, 0)
+                .with_configurations(configurations);
+            model.ignores_removed_nodes = ignores_removed_nodes;
+            let name = format!("{group}/removed-voter/{name}/{suffix}");
+            runner.check_model(&name, expected, SymmetricModel(model));
+        }
     }
 }
