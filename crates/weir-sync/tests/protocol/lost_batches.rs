@@ -433,3 +433,43 @@ fn a_dropped_commit_is_listed_before_its_note_is_durable() {
         Ok(weir_sync::Response::Commits(vec![id]))
     );
 }
+
+#[test]
+fn a_query_of_a_ledger_whose_page_no_hub_can_read_fails_on_both_hubs() {
+    let (mut cluster, root) = Cluster::start_with_root(2);
+    let tag = weir_protocol::Tag {
+        name: "tag-in-the-destroyed-page".to_owned(),
+        target: root,
+        annotation: Vec::new(),
+        created_by: "writer".to_owned(),
+        time: 0,
+    };
+    let request = weir_protocol::BranchRequest::CreateTag(tag.clone());
+    cluster
+        .request("hub-a", weir_sync::Request::Branch(request))
+        .unwrap();
+    cluster.run_for(seconds(2.0));
+    assert_eq!(
+        weir_sync::list_tags(&cluster.get_store("hub-b"))
+            .unwrap()
+            .len(),
+        1
+    );
+    damage_hub(
+        &mut cluster,
+        "hub-a",
+        &[".log", ".summary"],
+        &[tag.name.as_bytes()],
+    );
+    cluster.restart_with_empty_disk("hub-b");
+    cluster.start_hub("hub-a");
+    for _ in 0..60 {
+        cluster.run_for(seconds(1.0));
+        for hub in ["hub-a", "hub-b"] {
+            let result = weir_sync::list_tags(&cluster.get_store(hub));
+            let is_recovering = cluster.get_status(hub).state == NodeState::Recovering;
+            assert!(is_recovering || result.is_err(), "{hub} lists {result:?}");
+        }
+    }
+    assert_ne!(cluster.get_status("hub-b").state, NodeState::Recovering);
+}

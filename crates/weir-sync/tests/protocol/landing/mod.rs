@@ -36,7 +36,7 @@ fn make_landing_request(source: Id) -> BranchRequest {
 
 impl Cluster {
     /// Starts hubs that all show a root commit as the tip of `main`.
-    fn start_with_root(hub_count: u8) -> (Self, Id) {
+    pub(crate) fn start_with_root(hub_count: u8) -> (Self, Id) {
         let mut cluster = Self::start(hub_count);
         cluster.confirm_tip("hub-a").unwrap();
         cluster.run_for(seconds(0.5));
