@@ -33,6 +33,8 @@ impl Capabilities {
     pub const QUIET: Self = Self(4);
     /// Everything that 0.7.0 added.
     pub const RELEASE_0_7: Self = Self(8);
+    /// In a [`Message::Welcome`]: as a [`Message::Busy`].
+    pub const BUSY: Self = Self(16);
     /// Everything that [`Release::PREVIOUS`] understands.
     pub const PREVIOUS: Self = Self(Self::BRANCHES.0 | Self::RELEASE_0_6.0);
     /// Everything that this release understands.
@@ -134,6 +136,7 @@ impl Message {
             Self::AttributedArtifacts { .. } => Capabilities::RELEASE_0_6,
             Self::FindOptionalMergeBases { .. }
             | Self::QueryRefused { .. }
+            | Self::Busy
             | Self::CancelQuery { .. } => Capabilities::RELEASE_0_7,
             // A signed record of a new form exists only in a finalized cluster, whose hubs all understand it.
             Self::AdminRecords(_)

@@ -175,6 +175,8 @@ pub enum Message {
     QueryRefused { request_id: u64 },
     /// Withdraws a query for merge bases. An answer may already be on its way.
     CancelQuery { request_id: u64 },
+    /// From a hub to a client that it may keep waiting: it has more work than CPU, and no fault.
+    Busy,
 }
 
 /// What a node can do at present. The discriminants are part of the wire format.

@@ -73,6 +73,11 @@ pub enum Input {
     },
     /// Part of a frame arrived. Send this about every 100 ms during a long frame, so a slow link is not a timeout.
     Receiving { connection: ConnectionId },
+    /// A frame of a hub's client is waiting for the client's share, or behind other clients' frames. The hub then shows
+    /// that it is alive. It may overtake the other events of the connection.
+    Delayed { connection: ConnectionId },
+    /// A hub has more work than CPU. Send this at least twice a second while that lasts.
+    Busy,
     /// A connection failed or ended, or an [`Action::Connect`] failed.
     Disconnected {
         connection: ConnectionId,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -20,6 +20,9 @@ use super::{Callback, Event, StopReason};
 use crate::error::NodeError;
 use crate::fairness::FairScheduler;
 use crate::metrics::StageMetrics;
+
+/// For how long after a backlog the clients' frames are expected to wait.
+const BACKLOG_DURATION: Duration = Duration::from_millis(500);
 
 /// A cloneable handle to a driver.
 #[derive(Clone)]
@@ -42,6 +45,8 @@ struct DriverHandleInner {
     flush_timer: StallTimer,
     tip_log_timer: StallTimer,
     machine_timer: StallTimer,
+    /// When the state machine's thread last found a backlog.
+    backlog_time: Mutex<Option<Instant>>,
     /// Numbers requests and inbound connections.
     next_id: AtomicU64,
     visible_count: watch::Sender<u64>,
@@ -66,6 +71,7 @@ impl DriverHandle {
             flush_timer: StallTimer::default(),
             tip_log_timer: StallTimer::default(),
             machine_timer: StallTimer::default(),
+            backlog_time: Mutex::new(None),
             next_id: AtomicU64::new(0),
             stop_reason: watch::Sender::new(None),
             learned_hubs: Mutex::new(None),
@@ -207,6 +213,19 @@ impl DriverHandle {
 
     pub(super) fn send_input(&self, input: Input) {
         self.send_event(Event::Input(input));
+    }
+
+    /// Makes the state machine show the client on `connection` that it is alive, ahead of all clients' events.
+    pub(super) fn report_delay(&self, connection: ConnectionId) {
+        let _ = (self.0.events.internal).send(Event::Input(Input::Delayed { connection }));
+    }
+
+    pub(super) fn record_backlog(&self, now: Instant) {
+        *self.0.backlog_time.lock() = Some(now);
+    }
+
+    pub(super) fn has_backlog(&self, now: Instant) -> bool {
+        (self.0.backlog_time.lock()).is_some_and(|time| now < time + BACKLOG_DURATION)
     }
 
     pub(super) fn allocate_inbound_id(&self) -> ConnectionId {

@@ -5,6 +5,7 @@
 //! [`DriverHandle`]s. It applies all queued events before it polls for actions, so batches and writes grow with the
 //! load and nothing waits for a timer when there is none.
 
+mod backlog;
 mod connection;
 mod dialer;
 mod event_queue;
@@ -35,6 +36,7 @@ pub use handle::PendingRequest;
 use crate::error::{IoContext, NodeError};
 use crate::hub::position::PositionSink;
 use crate::metrics::Stage;
+use backlog::BacklogMonitor;
 use connection::ConnectionHandle;
 use event_queue::EventQueue;
 use jobs::JobRunner;
@@ -107,6 +109,7 @@ pub(crate) fn start_driver(
         jobs: JobRunner::start(handle.clone(), position_sink.is_some())?,
         handle: handle.clone(),
         dialer: Arc::new(dialer),
+        backlog_monitor: BacklogMonitor::new(),
         position_sink,
         connections: HashMap::new(),
         replies: HashMap::new(),
@@ -146,6 +149,7 @@ struct Driver<M> {
     handle: DriverHandle,
     jobs: JobRunner,
     dialer: Arc<Dialer>,
+    backlog_monitor: BacklogMonitor,
     position_sink: Option<PositionSink>,
     connections: HashMap<ConnectionId, ConnectionHandle>,
     replies: HashMap<u64, Callback<Result<Response, SyncError>>>,
@@ -221,6 +225,11 @@ impl<M: StateMachine> Driver<M> {
         for event in events.drain(..) {
             self.handle_event(event);
         }
+        let is_hub = self.position_sink.is_some();
+        if is_hub && (self.backlog_monitor).check_backlog(iteration_start, &self.handle) {
+            self.handle.record_backlog(iteration_start);
+            self.apply_input(Input::Busy);
+        }
         // A requested stop still polls, so that a checkpoint in progress is completed.
         if !self.has_failed() {
             self.machine
@@ -279,6 +288,7 @@ impl<M: StateMachine> Driver<M> {
                 permit,
             } => {
                 self.handle.metrics().observe(Stage::Queue, verified_time);
+                self.backlog_monitor.record_frame(verified_time.elapsed());
                 self.permits.push(permit);
                 self.apply_input(input);
             }

@@ -39,6 +39,10 @@ const MAX_UNINTERRUPTED_TIME: Duration = Duration::from_millis(1);
 /// How often the state machine hears that a long frame is in progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How often a client hears from a hub that delays its pings, and from a busy one to which it sends other frames.
+const DELAY_REPORT_INTERVALS: (Duration, Duration) =
+    (Duration::from_millis(40), Duration::from_millis(400));
+
 /// The memory of a frame that the state machine has not finished with.
 pub(super) struct ReceivePermit {
     _window: OwnedSemaphorePermit,
@@ -62,6 +66,7 @@ pub(super) async fn receive_frames(
         frames: FrameReader::new(stream),
         uninterrupted_time: Duration::ZERO,
         last_verified_time: Instant::now(),
+        delay_report_time: None,
     };
     let Err(error) = receiver.run().await;
     match error {
@@ -94,6 +99,8 @@ struct Receiver<'a, R> {
     /// The verification time of the current run of frames, and when the last one was verified.
     uninterrupted_time: Duration,
     last_verified_time: Instant,
+    /// When the client was last told that its frames wait for a backlog.
+    delay_report_time: Option<Instant>,
 }
 
 /// Consecutive frames that are verified together.
@@ -157,10 +164,28 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         let Some(cell) = &self.client else { return };
         let driver = self.driver;
         if let Some(client) = cell.get() {
-            if let Some(cost) = estimate_request_cost(frame, self.lane)
-                && let Err(error) = client.admit_request(cost).await
+            let (now, (short_interval, long_interval)) = (Instant::now(), DELAY_REPORT_INTERVALS);
+            let interval = match frame.get_message() {
+                Some(Message::Ping { .. }) => short_interval,
+                _ => long_interval,
+            };
+            if (self.delay_report_time).is_none_or(|time| now >= time + interval)
+                && driver.has_backlog(now)
             {
-                refuse_connection(driver, self.connection, error).await
+                self.delay_report_time = Some(now);
+                driver.report_delay(self.connection);
+            }
+            let Some(cost) = estimate_request_cost(frame, self.lane) else {
+                return;
+            };
+            // The client's pings are behind this frame.
+            let mut admission = pin!(client.admit_request(cost));
+            loop {
+                match tokio::time::timeout(2 * short_interval, &mut admission).await {
+                    Ok(Ok(())) => return,
+                    Ok(Err(error)) => refuse_connection(driver, self.connection, error).await,
+                    Err(_) => driver.report_delay(self.connection),
+                }
             }
         } else if let Some(Message::Hello(hello)) = frame.get_message()
             && let Some(secret) = &hello.token

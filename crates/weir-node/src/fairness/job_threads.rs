@@ -151,6 +151,16 @@ impl JobThreads {
         }
     }
 
+    /// Returns for how long a fetch has been waiting for a core. If the disk has blocked all threads, none is.
+    pub(crate) fn get_core_delay(&self) -> Duration {
+        let state = self.state.lock();
+        let mut jobs = state.running_jobs.iter();
+        match jobs.any(|job| job.class == JobClass::Fetch && !job.is_blocked) {
+            true => state.get_delay(JobClass::Fetch),
+            false => Duration::ZERO,
+        }
+    }
+
     /// Returns the numbers of running and of queued jobs.
     pub(crate) fn count_jobs(&self) -> (usize, usize) {
         let state = self.state.lock();

@@ -202,6 +202,7 @@ pub(super) fn decode_message(body: &Bytes) -> Result<Message, SyncError> {
         49 => Message::CancelQuery {
             request_id: read_request_id(reader)?,
         },
+        50 => Message::Busy,
         tag => {
             return Err(FormatError::malformed("message tag", format!("unknown tag {tag}")).into());
         }

@@ -274,6 +274,7 @@ pub(super) fn write_fields(message: &Message, output: &mut Vec<u8>) {
             output.push(49);
             write_varint(output, *request_id);
         }
+        Message::Busy => output.push(50),
         Message::RequestAdminRecords => output.push(39),
         Message::AdminRecords(records) => {
             output.push(40);

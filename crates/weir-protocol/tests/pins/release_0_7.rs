@@ -11,5 +11,6 @@ pub(crate) fn list_messages() -> Vec<Message> {
         },
         Message::QueryRefused { request_id: 1 },
         Message::CancelQuery { request_id: 1 },
+        Message::Busy,
     ]
 }

@@ -551,7 +551,12 @@ impl Hub {
         self.lag_monitor.check_voters(replica, peers, &voters);
         self.lag_monitor.tick(replica, peers);
         let is_far_behind = self.lag_monitor.is_far_behind();
-        self.pushes.update_throttles(replica, peers, is_far_behind);
+        let quorum = pushes::LandingQuorum {
+            leader: self.branches.get_leader(),
+            voters: &voters,
+            last_commit: self.branches.get_last_commit(),
+        };
+        (self.pushes).update_throttles(replica, peers, &quorum, is_far_behind);
         self.read_probe.tick(replica);
         self.recovery.tick(replica, peers, &mut self.lost_batches);
         self.lost_batches

@@ -82,6 +82,10 @@ impl Replica {
         hello: &Hello,
     ) {
         let (state, is_lagging) = self.get_client_state();
+        let mut capabilities = Capabilities::SUPPORTED;
+        if self.is_busy() {
+            capabilities = capabilities | Capabilities::BUSY;
+        }
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
@@ -95,7 +99,7 @@ impl Replica {
         self.send(
             id,
             &Message::Welcome(Welcome {
-                capabilities: Capabilities::SUPPORTED,
+                capabilities,
                 name: self.name.to_string(),
                 state,
                 is_lagging,
@@ -118,6 +122,9 @@ impl Replica {
                 connection.release = welcome.release;
             }
             _ => self.refuse_message(id),
+        }
+        if welcome.capabilities.contains(Capabilities::BUSY) {
+            self.record_busy_hub(id);
         }
         self.connections.contains_key(&id)
     }

@@ -7,6 +7,7 @@ mod batch_hashes;
 mod batches;
 mod bulk_rate;
 mod bulk_sender;
+mod busy_hubs;
 mod closure_lookups;
 mod connection;
 mod dial_budget;
@@ -111,6 +112,8 @@ pub(crate) struct Replica {
     pub role: NodeRole,
 
     lag: Lag,
+    /// Until when this hub counts as busy.
+    busy_end_time: Time,
     pub storage: storage::Storage,
     /// Sends staged batches to peers.
     pub mesh: publisher::Publisher,
@@ -161,6 +164,7 @@ impl Replica {
             role: NodeRole::FullLeaf,
 
             lag: Lag::None,
+            busy_end_time: Time::ZERO,
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),

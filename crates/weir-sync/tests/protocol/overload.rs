@@ -1,4 +1,4 @@
-//! Queries for merge bases on hubs that are too busy to answer them.
+//! What hubs and leaves do when the hubs have more work than CPU.
 
 use weir_format::Id;
 use weir_sync::{ErrorCode, Input, JobClass, Request, Response, Scope, Tuning};
@@ -154,4 +154,54 @@ fn a_leaf_asks_ever_less_often_about_a_manifest_that_no_hub_has() {
     cluster.run_for(seconds(10.0));
     let [query_count, _] = count_query_jobs(&cluster);
     assert!((10..60).contains(&query_count), "{query_count} queries");
+}
+
+/// Pushes from a leaf on `hub-a` for 10 s while every flush takes 200 ms, and returns how often the leaf has moved.
+fn count_moves_among_slow_hubs(busy_hubs: &[&str]) -> u64 {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("leaf", "hub-a");
+    cluster.run_for(seconds(1.0));
+    for hub in ["hub-a", "hub-b", "hub-c"] {
+        cluster.network.get_node(hub).flush_time = seconds(0.2);
+    }
+    for _ in 0..40 {
+        for hub in busy_hubs {
+            cluster.network.give_input(hub, Input::Busy);
+            for connection in cluster.network.list_connections(hub, "leaf") {
+                (cluster.network).give_input(hub, Input::Delayed { connection });
+            }
+        }
+        cluster.commit("leaf", "task", &[]);
+        cluster.begin_request("leaf", Request::WaitUntilAcknowledged);
+        cluster.run_for(seconds(0.25));
+    }
+    let move_count = cluster.get_status("leaf").counters.failover_count;
+    cluster.push("leaf");
+    move_count
+}
+
+#[test]
+fn a_leaf_leaves_a_slow_hub_unless_the_other_is_as_busy() {
+    assert_eq!(count_moves_among_slow_hubs(&["hub-a", "hub-b", "hub-c"]), 0);
+    assert!(count_moves_among_slow_hubs(&["hub-a"]) > 0);
+    assert!(count_moves_among_slow_hubs(&["hub-b", "hub-c"]) > 0);
+}
+
+#[test]
+fn a_leaf_leaves_a_paused_hub_at_once_although_all_were_busy() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("leaf", "hub-a");
+    for hub in ["hub-a", "hub-b", "hub-c"] {
+        cluster.network.give_input(hub, Input::Busy);
+        for connection in cluster.network.list_connections(hub, "leaf") {
+            (cluster.network).give_input(hub, Input::Delayed { connection });
+        }
+    }
+    cluster.run_for(seconds(0.01));
+    cluster.network.get_node("hub-a").is_paused = true;
+    let start_time = cluster.network.now;
+    cluster.commit("leaf", "task", &[]);
+    cluster.push("leaf");
+    let duration = cluster.network.now - start_time;
+    assert!(duration < seconds(0.35), "{duration:?}");
 }

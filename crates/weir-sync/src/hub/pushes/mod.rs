@@ -7,6 +7,7 @@ mod limits;
 mod rate_limiter;
 mod throttle;
 mod unresolvable;
+mod voter_window;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use self::confirmation::Confirmations;
 pub(crate) use self::limits::AdmittedPush;
 pub(super) use self::limits::{Caller, PushLimits};
 use self::throttle::{PushQueue, Throttle, extract_queued_pushes};
+pub(super) use self::voter_window::LandingQuorum;
 use super::HubOutput;
 use super::peers::Peers;
 use crate::inbound::{PreparedPush, WirePush};
@@ -306,8 +308,10 @@ impl Pushes {
         &mut self,
         replica: &mut Replica,
         peers: &Peers,
+        quorum: &LandingQuorum<'_>,
         is_far_behind: bool,
     ) {
+        (self.throttles[Lane::Small].window).tick(replica, peers, quorum);
         for lane in Lane::ALL {
             self.throttles[lane]
                 .limiter

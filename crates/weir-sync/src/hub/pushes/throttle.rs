@@ -1,4 +1,4 @@
-//! The pushes of one lane that wait for its [`RateLimiter`]. Their senders take turns.
+//! The pushes of one lane that wait for its [`RateLimiter`] or its [`VoterWindow`]. Their senders take turns.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::AdmittedPush;
 use super::rate_limiter::RateLimiter;
+use super::voter_window::VoterWindow;
 use crate::inbound::PreparedPush;
 use crate::replica::compute_cost;
 
@@ -14,6 +15,8 @@ pub(super) type PushQueue = VecDeque<(AdmittedPush, PreparedPush)>;
 #[derive(Default)]
 pub(super) struct Throttle {
     pub(super) limiter: RateLimiter,
+    /// Only that of the small lane limits anything.
+    pub(super) window: VoterWindow,
     /// No queue is empty.
     by_sender: BTreeMap<Arc<str>, PushQueue>,
     last_sender: Arc<str>,
@@ -43,7 +46,7 @@ impl Throttle {
 
     /// Moves as many pushes to `output` as the limiter allows.
     pub(super) fn release_pushes(&mut self, output: &mut PushQueue) {
-        while self.limiter.allows_push(0) {
+        while self.limiter.allows_push(0) && self.window.allows_push() {
             let later = (Bound::Excluded(&*self.last_sender), Bound::Unbounded);
             let mut senders = self.by_sender.range::<str, _>(later).chain(&self.by_sender);
             let Some((sender, index)) =
@@ -60,7 +63,9 @@ impl Throttle {
             if queue.is_empty() {
                 self.by_sender.remove(&self.last_sender);
             }
-            self.limiter.charge_push(compute_cost(&push.new_records));
+            let cost = compute_cost(&push.new_records);
+            self.limiter.charge_push(cost);
+            self.window.charge_push(cost);
             output.push_back((admitted, push));
         }
     }

@@ -291,6 +291,15 @@ impl HubLinks {
                 && usage.outbox.count_unacknowledged() == 0;
             let is_reachable = self.get_connections()[0]
                 .is_some_and(|id| !self.is_connection_silent(replica, usage, id));
+            if is_reachable && self.is_move_futile(replica, &suspicion, &candidate) {
+                // The next dial is charged, so the search backs off instead of trying every hub.
+                candidate.close(replica);
+                if is_suspect {
+                    (self.search, self.next_dial_time) =
+                        (Search::Delayed(replica.now), replica.now);
+                }
+                continue;
+            }
             if (is_serving && (is_suspect || is_return))
                 || (!is_reachable && candidate.state != Some(NodeState::Recovering))
             {
@@ -347,6 +356,17 @@ impl HubLinks {
             }
         }
         false
+    }
+
+    /// Whether `candidate` is busy, and the current hub is either not suspect, or is only slow because it is busy too.
+    fn is_move_futile(&self, replica: &Replica, suspicion: &Suspicion, candidate: &Link) -> bool {
+        let is_busy =
+            |link: &Link| (link.get_small_connection()).is_some_and(|id| replica.is_hub_busy(id));
+        let may_be_load =
+            !suspicion.is_silent && !suspicion.is_unhealthy && !suspicion.lacks_majority;
+        is_busy(candidate)
+            && (suspicion.describe().is_none()
+                || (may_be_load && self.current.as_ref().is_some_and(is_busy)))
     }
 
     /// Returns whether the search for another hub than the suspect one may run, and charges it.

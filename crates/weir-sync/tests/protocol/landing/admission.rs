@@ -72,3 +72,40 @@ fn only_a_connection_whose_backlog_of_landings_is_advancing_has_its_pushes_refus
     cluster.run_for(seconds(0.1));
     assert_eq!(push(&mut cluster, "busy"), None);
 }
+
+#[test]
+fn pushes_that_outrun_a_busy_leader_neither_starve_landings_nor_move_the_leadership() {
+    const PUSH_BYTES: usize = 100_000;
+    const LINK_RATE: f64 = 5e6;
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    for follower in &followers {
+        let direction = (follower.clone(), leader.clone());
+        cluster.network.bandwidths.insert(direction, LINK_RATE);
+    }
+    let (hub, mut request_ids, mut push_count) = (&followers[0], Vec::new(), 0);
+    let (mut landing_id, mut landing_count) = (None, 0);
+    // Up to four times the leader's rate, for 8 s.
+    for _ in 0..160 {
+        cluster.network.give_input(&leader, weir_sync::Input::Busy);
+        push_count += (request_ids.extract_if(.., |id| cluster.has_reply(hub, *id))).count();
+        if let Some(id) = landing_id.take_if(|id| cluster.has_reply(hub, *id)) {
+            cluster.finish_landing(hub, id);
+            landing_count += 1;
+        }
+        if landing_id.is_none() {
+            let records = cluster.make_task(root, 100);
+            request_ids.push(cluster.begin_hub_push(hub, &records));
+            landing_id = Some(cluster.begin_landing(hub, records[1].id));
+        }
+        while request_ids.len() < 10 {
+            let records = cluster.make_task(root, PUSH_BYTES);
+            request_ids.push(cluster.begin_hub_push(hub, &records));
+        }
+        cluster.run_for(seconds(0.05));
+    }
+    assert!(landing_count >= 8, "{landing_count} landings");
+    let link_share = (push_count * PUSH_BYTES) as f64 / (8.0 * LINK_RATE);
+    assert!(link_share > 0.9, "the pushes used {link_share} of the link");
+    assert_eq!(cluster.find_roles("hub-a").0, leader);
+}

@@ -132,6 +132,13 @@ impl Network {
         self.nodes.get_mut(name).expect("the node exists")
     }
 
+    /// Returns the connections of `name` whose other side is `other`.
+    pub(crate) fn list_connections(&self, name: &str, other: &str) -> Vec<ConnectionId> {
+        let sockets = self.peers.iter();
+        let matches = sockets.filter(|(socket, peer)| socket.0 == name && peer.0 == other);
+        matches.map(|(socket, _)| socket.1).collect()
+    }
+
     pub(crate) fn allocate_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number

@@ -1,0 +1,46 @@
+//! How a hub says that it has more work than CPU, so that nobody takes that for a fault
+//! (journal/design/hub-admission.md).
+
+use std::time::Duration;
+
+use super::{Replica, Role};
+use crate::{Capabilities, ConnectionId, Message};
+
+/// For how long a hub counts as busy after its driver, or its message, has said so.
+const BUSY_DURATION: Duration = Duration::from_secs(1);
+
+impl Replica {
+    pub(crate) fn record_backlog(&mut self) {
+        self.busy_end_time = self.now + BUSY_DURATION;
+    }
+
+    /// Whether this is a hub that has more work than CPU. One whose disk fails is not merely busy.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.now < self.busy_end_time && self.shared.get_read_fault().is_none()
+    }
+
+    /// Tells the client `id`, whose pings may be waiting too, that this hub is alive.
+    pub(crate) fn report_delay(&mut self, id: ConnectionId) {
+        let connection = self.connections.get(&id);
+        if !connection.is_some_and(|connection| matches!(connection.role, Role::Client { .. })) {
+            return;
+        }
+        if self.is_busy() && self.has_capabilities(id, Capabilities::RELEASE_0_7) {
+            self.send(id, &Message::Busy);
+        } else {
+            self.send_progress(id);
+        }
+    }
+
+    /// Notes that the hub on the connection `id` is busy.
+    pub(crate) fn record_busy_hub(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.busy_end_time = self.now + BUSY_DURATION;
+        }
+    }
+
+    /// Whether the hub on the connection `id` has just said that it is busy.
+    pub(crate) fn is_hub_busy(&self, id: ConnectionId) -> bool {
+        (self.connections.get(&id)).is_some_and(|connection| self.now < connection.busy_end_time)
+    }
+}
