@@ -18,6 +18,7 @@ use weir_sync::{JobClass, NodeState, Token};
 
 use super::access::Caller;
 use super::content::LayoutCache;
+use super::fairness::ResponseMemory;
 use super::request::create_input_error;
 use super::response::{HttpResult, create_json_response};
 
@@ -32,6 +33,7 @@ struct ServerState {
     hub: HubHandle,
     queries: LocalQueries,
     body_memory: FrameMemory,
+    response_memory: ResponseMemory,
     chunk_layouts: LayoutCache,
 }
 
@@ -42,6 +44,7 @@ impl ServerContext {
             queries: LocalQueries::new(hub.store().clone(), history, hub.shared().clone()),
             hub,
             body_memory: FrameMemory::new(MAX_BUFFERED_BODY_BYTES),
+            response_memory: ResponseMemory::default(),
             chunk_layouts: LayoutCache::default(),
         }))
     }
@@ -119,6 +122,10 @@ impl ServerContext {
 
     pub(super) fn body_memory(&self) -> &FrameMemory {
         &self.0.body_memory
+    }
+
+    pub(super) fn response_memory(&self) -> &ResponseMemory {
+        &self.0.response_memory
     }
 
     pub(super) fn chunk_layouts(&self) -> &LayoutCache {

@@ -29,6 +29,7 @@ mod images;
 mod known_issues;
 mod landing;
 mod landing_rules;
+mod overload;
 mod partitions;
 mod passed_tips;
 mod policy;
