@@ -180,6 +180,10 @@ fn indexed_queries_equal_the_walks() {
     for seed in 0..8 {
         let random = &mut make_random(seed);
         let mut graph = Graph::new(StoreOptions::for_simulation());
+        if seed % 2 == 0 {
+            // Its summaries then have outlines, which lack the extensions.
+            graph.writer.store().mark_finalized().unwrap();
+        }
         let root = graph.commit_task(&[], false);
         let (mut branch_tips, mut ids) = ([vec![root], vec![root]], vec![root]);
         for _ in 0..400 {

@@ -194,7 +194,7 @@ fn find_previous_commit(store: &Store, commit: &ManifestInfo) -> Result<Option<I
     if branch_parent == first_parent {
         return Ok(first_parent);
     }
-    let manifest = (store.read_outline_or_manifest(commit.id)?)
+    let manifest = (store.read_manifest(commit.id)?)
         .ok_or(StoreError::Damaged(Reference::manifest(commit.id)))?;
     let header = manifest.header();
     // The first tip of an empty branch has only its source.

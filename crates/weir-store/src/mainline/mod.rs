@@ -151,10 +151,11 @@ impl Store {
         Ok(infos)
     }
 
-    /// git's times are whole seconds, which spares reading most manifests. An unreadable one counts as imported.
+    /// git's times are whole seconds, which spares reading most manifests. An outline has no extensions, so it cannot
+    /// tell. An unreadable manifest counts as imported.
     fn may_be_imported(&self, id: Id, time_microseconds: i64) -> bool {
         time_microseconds % MICROSECONDS_PER_SECOND == 0
-            && (self.read_outline_or_manifest(id).ok().flatten()).is_none_or(|manifest| {
+            && (self.read_manifest(id).ok().flatten()).is_none_or(|manifest| {
                 (manifest.header().extensions).contains_key(GIT_HEADERS_EXTENSION)
             })
     }
