@@ -71,9 +71,12 @@ fn seed_replays_exactly() {
 #[test]
 fn runs_give_every_checker_work() {
     let mut statistics = Statistics::default();
-    for seed in 0..20 {
-        let scenario = Scenario::from_profile_seed(seed, ScenarioProfile::Landing);
-        statistics.merge(&run_scenario(&scenario, false).statistics);
+    // A few runs do most of some checkers' work, so a small sample varies with every change of the schedule.
+    let seeds = (0..PROFILE_SEED_COUNT).into_par_iter();
+    let scenarios = seeds.map(|seed| Scenario::from_profile_seed(seed, ScenarioProfile::Landing));
+    let runs = scenarios.map(|scenario| run_scenario(&scenario, false).statistics);
+    for run in runs.collect::<Vec<_>>() {
+        statistics.merge(&run);
     }
     for name in [
         "acknowledged pushes",
@@ -90,7 +93,7 @@ fn runs_give_every_checker_work() {
         "snapshots of the tip log delivered",
     ] {
         assert!(
-            statistics.0.get(name) >= Some(&20),
+            statistics.0.get(name) >= Some(&PROFILE_SEED_COUNT),
             "{name}: {statistics:#?}"
         );
     }
