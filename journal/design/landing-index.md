@@ -1,5 +1,7 @@
 # A hub's merge bases with a landing
 
+[A stored index](stored-mainline-index.md) has replaced this one, which was bypassed on a busy branch and covered only 8,192 landings.
+
 ## The problem
 
 With 30,000 agents [the fleet collapsed](fleet-under-faults.md), and about 60% of a hub's profile was `find_merge_bases` for its leaves. A scoped leaf skips the landings between two tips, so each update of a `.git` asks

@@ -63,7 +63,7 @@ So the order of work is the CPU time of `git status`, of a search, and of `.git`
 **A fault of the benchmark.** The leadership moved six times, three hubs used over a core more than the others, one took 3.2 GB, and one `land` timed out. The aged repository's closing manifests differed from those that a leader writes,
 so each new leader tried to close all of its million sources in one job, which the job's timeout ended. The generator now writes the unnumbered manifests of a leader of 0.5.0, which a later leader accepts.
 A job now inspects at most 2,048 earlier landings of a branch, and closes at most 2,048 of their sources, oldest first, so that the next leader finds the rest.
-That leader misses them only if over 1,024 new landings were closed meanwhile. The list of open heads that `main` has included is still read in one job.
+That leader misses them only if over 1,024 new landings were closed meanwhile. The list of open heads that `main` has included is still read in one job. Both were [fixed later](leader-recovery.md).
 
 ## The second table: with the untracked cache, and searches that yield
 

@@ -43,7 +43,15 @@ impl<'a> AncestorSet<'a> {
                 self.visit_manifests(parents)?;
             }
         }
-        Ok(self.visited_ids.contains(&commit.id) || self.is_in_mainline(commit.id)?)
+        if self.visited_ids.contains(&commit.id) {
+            return Ok(true);
+        }
+        match &self.mainline {
+            Some(mainline) => {
+                Ok((self.store.find_position_at(mainline, commit.ordinal)?).is_some())
+            }
+            None => Ok(false),
+        }
     }
 
     fn is_in_mainline(&self, id: Id) -> Result<bool> {

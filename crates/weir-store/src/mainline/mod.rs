@@ -171,7 +171,8 @@ impl Store {
         Ok((!ends.is_empty()).then_some(Mainline { ends }))
     }
 
-    fn find_position_at(
+    /// As [`Store::find_mainline_position`], for the manifest with this `ordinal`.
+    pub fn find_position_at(
         &self,
         mainline: &Mainline,
         ordinal: u64,
