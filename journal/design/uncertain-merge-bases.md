@@ -42,4 +42,11 @@ An earlier trial that made every change which bases share a conflict left 1 wron
 That storm took 8 s with the old rule, and 12 to 19 s with three levels (single runs on a loaded machine, development build). Without common changes, a merge in the last of 200 rounds of 64 agents took 34 and 35 ms before, and 35 and 36 ms with 8 levels (two topologies, one run each).
 A file with `merge=union` keeps the replay's result at the last level, since a union from an unknown base would repeat lines.
 
-Even "never replay" is wrong at times, as git is: the texts do not say which of two equal changes a revert undid. That part is a limit.
+## Still open
+
+Even "never replay" is wrong at times, as git is: the texts do not say which of two equal changes a revert undid. `merge_of_three_bases_keeps_a_change_that_was_repeated_and_reverted` is an expected failure.
+
+**Tried and undone:** at every level, replay the bases from each side, and take the base as unknown if a replay repeated a change and two replays differ. That is what a change that two sides made and one reverted looks like.
+On 400 histories (seeds from 0 and from 10,000) 177 of 6,383 merges then conflicted, and 2 were still wrong, against 3 before. So the wrong merges do not all pass through such bases.
+
+**Not tried:** recording in each commit which write a line last had, as a mark-merge does. It needs an identity for lines, which commits from git and HTTP lack.

@@ -22,6 +22,10 @@ const MARKERS: [(u8, &[u8]); 4] = [
 ];
 /// The start of a line that stands for a whole conflict in a virtual merge base.
 const PLACEHOLDER_PREFIX: &str = "(the merge bases conflict here: ";
+/// The most lines between two hunks that [`has_repeated_context`] examines (journal/clean-merge-in-wrong-order.md).
+const MAX_AMBIGUOUS_GAP_LINE_COUNT: usize = 2;
+/// How many lines beyond a hunk it searches, since a diff may split one edit into several hunks.
+const CONTEXT_SEARCH_LINE_COUNT: usize = 4;
 
 /// Returns whether `line` starts or ends a conflict, or starts its base section. The separator `=======` is not
 /// included, since it also underlines headings. `line` may be indented, as an editor or a formatter leaves it.
@@ -129,12 +133,10 @@ pub(crate) fn merge_text(base: &[u8], sides: [&[u8]; 2], style: OverlapStyle) ->
         let mut last: Option<(usize, Hunk)> = None;
         let is_order_ambiguous = |last: &Option<(usize, Hunk)>, side: usize, hunk: &Hunk| {
             last.as_ref().is_some_and(|(last_side, last)| {
+                let pair = [(last, &side_lines[*last_side]), (hunk, &side_lines[side])];
                 matches!(style, OverlapStyle::Markers)
                     && *last_side != side
-                    && may_cross(
-                        &base_lines,
-                        [(last, &side_lines[*last_side]), (hunk, &side_lines[side])],
-                    )
+                    && (may_cross(&base_lines, pair) || has_repeated_context(&base_lines, pair))
             })
         };
         while let Some((side, hunk)) = (0..2).find_map(|side| {
@@ -238,6 +240,40 @@ fn may_cross(base: &Lines<'_>, hunks: [(&Hunk, &Lines<'_>); 2]) -> bool {
             && lines.get_text(start..start + distance)
                 == lines.get_text(shifted_start..shifted_start + distance)
     })
+}
+
+/// Returns whether one of two successive hunks of different sides also applies at a second position of the other side's
+/// text: around its own hunk, that text repeats each line between the two, and the old lines with one of context.
+fn has_repeated_context(base: &Lines<'_>, hunks: [(&Hunk, &Lines<'_>); 2]) -> bool {
+    let [(first, first_side), (second, second_side)] = hunks;
+    let gap = first.old.end..second.old.start;
+    let is_repeated =
+        |old: &Range<usize>, side: &Lines<'_>, new: &Range<usize>, [before, after]: [usize; 2]| {
+            if old.start == 0 || old.end == base.count_lines() {
+                return false;
+            }
+            let window = new.start.saturating_sub(before)..side.count_lines().min(new.end + after);
+            let text = [b"\n", side.get_text(window)].concat();
+            let context = old.start - 1..old.end + 1;
+            let mut ranges = gap.clone().map(|index| index..index + 1).chain([context]);
+            ranges.all(|range| {
+                let lines = [b"\n", base.get_text(range)].concat();
+                memchr::memmem::find(&text, &lines) != memchr::memmem::rfind(&text, &lines)
+            })
+        };
+    let [before, after] = [first, second].map(|hunk| gap.len() + hunk.old.len() + 1);
+    gap.len() <= MAX_AMBIGUOUS_GAP_LINE_COUNT
+        && (is_repeated(
+            &second.old,
+            first_side,
+            &first.new,
+            [CONTEXT_SEARCH_LINE_COUNT, after],
+        ) || is_repeated(
+            &first.old,
+            second_side,
+            &second.new,
+            [before, CONTEXT_SEARCH_LINE_COUNT],
+        ))
 }
 
 /// Earlier unions may have ordered the same lines differently on each side, and a union of two such moves has a line
