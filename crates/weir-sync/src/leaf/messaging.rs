@@ -151,7 +151,7 @@ impl Leaf {
         let usage = failover::HubUsage {
             is_stalled,
             outbox: &self.outbox,
-            monitored_connection: self.feed.get_small_connection(),
+            monitored_connection: self.hubs.get_connections()[0],
             is_awaited: self.is_feed_awaited(),
             oldest_pull_time: self.pulls.get_oldest_send_time(),
             lacks_majority: self
@@ -180,6 +180,13 @@ impl Leaf {
         let is_feed_awaited = self.is_feed_awaited();
         let is_active = is_feed_awaited || self.outbox.count_unacknowledged() > 0;
         self.feed.set_active(&mut self.replica, is_active);
+        // Tips and tags come from the hub also beside a relay, and only a subscriber of its feed gets frequent heartbeats.
+        if self.relay.is_enabled()
+            && let [Some(id), _] = self.hubs.get_connections()
+            && let Some(connection) = self.replica.connections.get_mut(&id)
+        {
+            connection.set_awaited(self.replica.now, is_active);
+        }
         self.feed.update_pace(&mut self.replica, is_feed_awaited);
     }
 

@@ -60,6 +60,10 @@ impl RelayLink {
         }
     }
 
+    pub(super) fn is_enabled(&self) -> bool {
+        !matches!(self.state, RelayState::Disabled)
+    }
+
     fn get_connections(&self) -> Option<[ConnectionId; 2]> {
         match self.state {
             RelayState::Connecting { connections, .. } | RelayState::Ready { connections, .. } => {

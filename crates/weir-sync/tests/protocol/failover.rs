@@ -289,6 +289,21 @@ fn a_relay_carries_the_feed_and_its_loss_costs_one_failover() {
 }
 
 #[test]
+fn a_leaf_with_a_relay_leaves_a_paused_hub() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_leaf("relay", "hub-b");
+    cluster.network.add_node("reader").relay = Some("relay".to_owned());
+    cluster.start_leaf_with("reader", "hub-c", |options| options.use_relay = true);
+    cluster.run_for(seconds(10.0));
+    let status = cluster.get_status("reader");
+    assert!(status.uses_relay && status.counters.failover_count == 0);
+    cluster.network.get_node("hub-c").is_paused = true;
+    cluster.run_for(seconds(1.5));
+    let hub = cluster.get_status("reader").hub;
+    assert!(hub.is_some_and(|name| name != "hub-c"));
+}
+
+#[test]
 fn leaves_spread_evenly_and_a_reconnect_storm_takes_one_handshake() {
     const LEAF_COUNT: u64 = 200;
     let mut cluster = Cluster::start(5);
