@@ -16,7 +16,7 @@ from after the last accepted one for the same check or branch. Only a sender tha
 | Compare and swap on the value | A policy that returns to an earlier value admits the old request |
 | A nonce derived from the content | It helps only if the request was repeated |
 
-An HTTP request that is delayed on its way to the first hub is a new request to that hub. HTTP gives it nothing by which to tell.
+An HTTP request that is delayed on its way to the first hub has [a rule of its own](../landing/retransmitted-request-replaces-a-later-result.md).
 
 **Cost.** One more round trip to the leader for each check result and change of protection, and two new wire messages. Not measured.
 
