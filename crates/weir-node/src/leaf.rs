@@ -183,6 +183,12 @@ impl LeafHandle {
             .with_operation(|| {
                 format!("listen on {}", directory.join(FEED_SOCKET_FILE).display())
             })?;
+        if !matches!(
+            connectivity,
+            Connectivity::Offline | Connectivity::Backup { .. }
+        ) {
+            crate::tcp::restore_addresses(directory);
+        }
         let driver = start_driver(machine, Instant::now(), dialer, None)?;
         if let Some(listener) = feed_listener {
             tokio::spawn(serve_feed(driver.clone(), listener));

@@ -1,12 +1,14 @@
 //! Outbound TCP connections. The addresses of a name are tried concurrently (RFC 8305), and the
 //! proxy variables of the environment apply.
 
+mod saved_addresses;
+
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -17,8 +19,10 @@ use hyper_util::client::legacy::connect::proxy::{SocksV5, Tunnel};
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tower_service::Service;
+
+pub(crate) use self::saved_addresses::restore_addresses;
 
 /// The delay after which the next address is tried as well, as RFC 8305 recommends.
 const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -28,9 +32,11 @@ const LOOKUP_REUSE_FACTOR: u32 = 8;
 /// A lookup that takes longer than this is replaced by the last good one, if there is any.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 
+type AddressesByHost = BTreeMap<String, Vec<SocketAddr>>;
+
 /// The result of each host's last successful lookup. It outlasts an outage of the resolver, and TLS rejects a server
 /// that has taken over one of its addresses.
-static GOOD_ADDRESSES: Mutex<BTreeMap<String, Vec<SocketAddr>>> = Mutex::new(BTreeMap::new());
+static GOOD_ADDRESSES: LazyLock<watch::Sender<AddressesByHost>> = LazyLock::new(Default::default);
 /// The latest lookup of each host. It may take longer than the attempt that started it.
 static LOOKUPS: Mutex<BTreeMap<String, Arc<SetOnce<Lookup>>>> = Mutex::new(BTreeMap::new());
 
@@ -155,7 +161,8 @@ async fn resolve_host(
                 move || {
                     let addresses = query_addresses(&host).map_err(|error| error.to_string());
                     if let Ok(addresses) = &addresses {
-                        GOOD_ADDRESSES.lock().insert(host, addresses.clone());
+                        GOOD_ADDRESSES
+                            .send_modify(|good| drop(good.insert(host, addresses.clone())));
                     }
                     let expiry_time = Instant::now() + start_time.elapsed() * LOOKUP_REUSE_FACTOR;
                     let _ = lookup.set(Lookup {
@@ -169,7 +176,7 @@ async fn resolve_host(
         lookups[&host].clone()
     };
     let _ = tokio::time::timeout(LOOKUP_TIMEOUT, lookup.wait()).await;
-    let good_addresses = GOOD_ADDRESSES.lock().get(&host).cloned();
+    let good_addresses = GOOD_ADDRESSES.borrow().get(&host).cloned();
     match good_addresses {
         Some(addresses) => Ok(addresses),
         None => lookup
