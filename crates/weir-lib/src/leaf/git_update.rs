@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::LazyLock;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use weir_format::{FileState, Id, Kind, Ledger, escape_path};
 use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Stat, Target, Time};
 use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
-use weir_node::Connectivity;
+use weir_node::{Connectivity, NodeError};
 use weir_protocol::Tag;
 use weir_sync::{NodeState, Request, Response};
 use weir_worktree::mount::MountedStat;
@@ -199,6 +199,7 @@ fn run_update(
     let get_ordinal = |id| Some(leaf.node.store().get_manifest_info(id).ok()??.ordinal);
     let verified_tips = LazyLock::new(|| VerifiedTips::load(&session));
     let current_tip = LazyLock::new(|| find_current_main_tip(deadline, leaf));
+    let was_refused = AtomicBool::new(false);
     let position = build_position(&state);
     let target = Target {
         pick,
@@ -214,7 +215,7 @@ fn run_update(
         fetch_manifest: &|id| fetch_manifest(id, deadline, leaf),
         find_merge_bases: &|heads| match verified_tips.find_ancestor(heads, history) {
             Some(id) => Some(vec![id]),
-            None => find_merge_bases(heads, deadline, leaf),
+            None => find_merge_bases_until_refusal(heads, deadline, &was_refused, leaf),
         },
         shared_packs: &leaf.git_packs.shared,
         tree_root,
@@ -302,19 +303,32 @@ fn find_current_main_tip(deadline: Instant, leaf: &Leaf) -> Option<Id> {
 
 /// Returns the merge bases of `heads`, if this leaf has their history or a hub answers by `deadline`.
 pub(crate) fn find_merge_bases(heads: [Id; 2], deadline: Instant, leaf: &Leaf) -> Option<Vec<Id>> {
+    find_merge_bases_until_refusal(heads, deadline, &AtomicBool::new(false), leaf)
+}
+
+/// As [`find_merge_bases`]. A refusal by an overloaded hub sets `was_refused`, after which no hub is asked.
+fn find_merge_bases_until_refusal(
+    heads: [Id; 2],
+    deadline: Instant,
+    was_refused: &AtomicBool,
+    leaf: &Leaf,
+) -> Option<Vec<Id>> {
     let history = leaf.queries.history();
     if let Ok(bases) = history.find_nearby_merge_bases(heads[0], heads[1]) {
         return Some(bases);
     }
-    let timeout = deadline.saturating_duration_since(Instant::now());
-    if leaf.connectivity != Connectivity::Offline
+    if !was_refused.load(Ordering::Relaxed)
+        && leaf.connectivity != Connectivity::Offline
         && !leaf.is_stopping()
-        && let Ok(Response::MergeBases(bases)) = leaf
-            .node
-            .begin_request(Request::FindOptionalMergeBases { heads })
-            .wait(timeout)
     {
-        return Some(bases);
+        let mut request = (leaf.node).begin_request(Request::FindOptionalMergeBases { heads });
+        match request.wait(deadline.saturating_duration_since(Instant::now())) {
+            Ok(Response::MergeBases(bases)) => return Some(bases),
+            Err(NodeError::Refused(error)) if error.code == weir_sync::ErrorCode::Overloaded => {
+                was_refused.store(true, Ordering::Relaxed)
+            }
+            _ => {}
+        }
     }
     history.find_merge_bases(heads[0], heads[1]).ok()
 }
