@@ -208,6 +208,7 @@ impl Consensus {
         let tuning = &self.environment.options.tuning;
         // Missed ticks are skipped, so a hub that was paused reads its messages before it suspects the leader.
         let is_tick = now >= self.tick_time;
+        let has_missed_tick = now >= self.tick_time + tuning.tick_interval;
         if is_tick {
             self.tick_time = now + tuning.tick_interval;
         }
@@ -227,6 +228,10 @@ impl Consensus {
         if let Some(replica) = &mut self.replica {
             if is_tick {
                 replica.advance_timers(&self.environment, &self.reports, &mut self.outputs);
+            }
+            // The library counts ticks between heartbeats. The followers' timeouts do not slow down with a busy leader.
+            if has_missed_tick {
+                replica.send_heartbeats();
             }
             result = result.and(replica.deliver_delayed(now, host, &mut self.outputs));
             replica.process_changes(&self.environment, &mut self.outputs);

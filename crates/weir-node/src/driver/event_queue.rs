@@ -1,6 +1,8 @@
 //! The events that wait for the state machine. Those of clients have a queue of their own, so that no number of clients
 //! delays a peer's heartbeat, a Raft message or a flush by more than one step.
 
+use std::collections::VecDeque;
+
 use tokio::sync::mpsc;
 
 use super::Event;
@@ -38,7 +40,7 @@ impl EventQueue {
     }
 
     /// Adds queued events to `events`, until those make one step.
-    pub(super) fn take_events(&mut self, events: &mut Vec<Event>) {
+    pub(super) fn take_events(&mut self, events: &mut VecDeque<Event>) {
         let count = MAX_EVENTS_PER_STEP.saturating_sub(events.len());
         events.extend(std::iter::from_fn(|| self.internal.try_recv().ok()).take(count));
         let count = (MAX_EVENTS_PER_STEP.saturating_sub(events.len()))
@@ -47,11 +49,11 @@ impl EventQueue {
     }
 
     /// As [`Self::take_events`], once there is an event or every sender is gone. It is safe to cancel.
-    pub(super) async fn receive_events(&mut self, events: &mut Vec<Event>) {
+    pub(super) async fn receive_events(&mut self, events: &mut VecDeque<Event>) {
         tokio::select! {
             biased;
-            Some(event) = self.internal.recv() => events.push(event),
-            Some(event) = self.client.recv() => events.push(event),
+            Some(event) = self.internal.recv() => events.push_back(event),
+            Some(event) = self.client.recv() => events.push_back(event),
             else => {}
         }
         self.take_events(events);
@@ -74,7 +76,7 @@ mod tests {
         };
         let (peer, client) = (ConnectionId::Outbound(0), ConnectionId::Inbound(0));
         let mut count_step_events = || {
-            let mut events = Vec::new();
+            let mut events = VecDeque::new();
             queue.take_events(&mut events);
             let peer_count = events.partition_point(|event| {
                 matches!(event, Event::Input(Input::Receiving { connection }) if *connection == peer)

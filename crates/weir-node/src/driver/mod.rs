@@ -19,9 +19,9 @@ mod send_queue;
 mod stall;
 mod thread;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::runtime::{Handle, RuntimeFlavor};
 use weir_sync::{
@@ -42,6 +42,9 @@ use event_queue::EventQueue;
 use jobs::JobRunner;
 use receive::ReceivePermit;
 use thread::spawn_on_thread;
+
+/// A hub polls for actions after it has applied events for this long, so that its heartbeats leave in time.
+const MAX_EVENT_DURATION: Duration = Duration::from_millis(20);
 
 /// Why a node stopped.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -163,7 +166,7 @@ struct Driver<M> {
 
 impl<M: StateMachine> Driver<M> {
     async fn run(mut self, mut events: EventQueue) -> StopReason {
-        let mut received = Vec::new();
+        let mut received = VecDeque::new();
         let mut actions = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
         loop {
@@ -174,6 +177,9 @@ impl<M: StateMachine> Driver<M> {
             if self.machine.get_next_timeout() <= self.start_time.elapsed() {
                 self.run_iteration(&mut received, &mut actions);
                 self.start_writes(&events);
+            }
+            if !received.is_empty() {
+                continue;
             }
             if let Some(reason) = self.stop_reason.clone() {
                 self.connections.clear();
@@ -207,7 +213,7 @@ impl<M: StateMachine> Driver<M> {
         }
     }
 
-    fn run_iteration(&mut self, events: &mut Vec<Event>, actions: &mut Vec<Action>) {
+    fn run_iteration(&mut self, events: &mut VecDeque<Event>, actions: &mut Vec<Action>) {
         if !self.handle.store().expects_cold_reads() {
             return self.run_step(events, actions);
         }
@@ -215,17 +221,20 @@ impl<M: StateMachine> Driver<M> {
         self.handle.metrics().count_blocking_reads(read_count);
     }
 
-    fn run_step(&mut self, events: &mut Vec<Event>, actions: &mut Vec<Action>) {
+    fn run_step(&mut self, events: &mut VecDeque<Event>, actions: &mut Vec<Action>) {
         let iteration_start = Instant::now();
         self.handle.machine_timer().begin_step(iteration_start);
         let unix_time = get_unix_time();
         if std::mem::replace(&mut self.unix_time, unix_time) != unix_time {
             self.apply_input(Input::WallClock { unix_time });
         }
-        for event in events.drain(..) {
-            self.handle_event(event);
-        }
         let is_hub = self.position_sink.is_some();
+        while let Some(event) = events.pop_front() {
+            self.handle_event(event);
+            if is_hub && iteration_start.elapsed() >= MAX_EVENT_DURATION {
+                break;
+            }
+        }
         if is_hub && (self.backlog_monitor).check_backlog(iteration_start, &self.handle) {
             self.handle.record_backlog(iteration_start);
             self.apply_input(Input::Busy);

@@ -419,7 +419,7 @@ mod tests {
         let receive =
             async move { receive_frames(&driver, ConnectionId::Outbound(1), None, stream).await };
         let collect = async {
-            let (mut descriptions, mut events) = (Vec::new(), Vec::new());
+            let (mut descriptions, mut events) = (Vec::new(), Default::default());
             loop {
                 queue.receive_events(&mut events).await;
                 if events.is_empty() {

@@ -109,3 +109,18 @@ fn pushes_that_outrun_a_busy_leader_neither_starve_landings_nor_move_the_leaders
     assert!(link_share > 0.9, "the pushes used {link_share} of the link");
     assert_eq!(cluster.find_roles("hub-a").0, leader);
 }
+
+#[test]
+fn a_leader_whose_steps_take_half_of_the_election_timeout_keeps_its_term() {
+    let (mut cluster, _) = Cluster::start_with_root(3);
+    let (leader, followers) = cluster.find_roles("hub-a");
+    for _ in 0..100 {
+        cluster.network.get_node(&leader).is_paused = true;
+        cluster.run_for(seconds(0.15));
+        cluster.network.get_node(&leader).is_paused = false;
+        cluster.network.give_input(&leader, weir_sync::Input::Busy);
+        cluster.run_for(seconds(0.001));
+        let status = cluster.get_status(&followers[0]).consensus.unwrap();
+        assert_eq!(status.leader.as_ref(), Some(&leader));
+    }
+}
