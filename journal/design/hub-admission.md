@@ -1,0 +1,66 @@
+# A hub bounds its work for clients, and busy is not broken
+
+## The question
+
+Both [runs with 30,000 agents](fleet-under-faults.md) collapsed, on builds that then changed, and neither gave a capacity. One host holds about 25 leaves of 30 trees, so it cannot load 12 hubs with trees' own requests.
+So a tester (a model) asked on a cluster: with 12 four-core hubs of 0.6.0, at what load do they fall behind, what do they then spend their time on, does a leader's death stop landings, and do they recover?
+
+12,000 agents ran on 400 shared leaves, three times in a row, for 145 core-hours. [The cluster's page](../../docs/performance/cluster.md#12000-agents) has the runs. The third collapsed at a constant 20,000 pushes and 2,000 landings a minute:
+
+| Second | Landed a minute | Median hub's cores | Most threads; MB | A frame's wait for the state machine, ms | Handshakes a second, all hubs |
+|---|---|---|---|---|---|
+| 10 | 2,190 | 1.0 | 34; 835 | 0.3 | 35 |
+| 70 | 1,898 | 1.6 | 67; 858 | 1.5 | 48 |
+| 130 | 1,950 | 2.2 | 96; 927 | 1.4 | 110 |
+| 170 | 1,530 | 2.9 | 197; 982 | 35 | 514 |
+| 180 | 720 | 3.0 | 435; 1,202 | 120 | 630 |
+| 200: the leader is killed, and restarted 12 s later | 0 | 3.1 | 588; 1,653 | 380 | 593 |
+| 250: the last push starts | 0 | 2.9 | 1,035; 2,485 | 194 | 605 |
+| 330 | 0 | 3.0 | 913; 2,275 | 158 | 120 |
+
+Nothing landed for 180 s, and the hubs had a backlog until second 410. Two thirds of two hubs' samples were walks for merge bases, which grew with the tasks' age. The hubs logged `the disk is unreadable` 47 times,
+dropped peers 17 times and lost all their peers 27 times, with no such fault. One leaf moved over 130 times. No answer was wrong, and no acknowledged landing was missing.
+
+[A cheaper query](landing-index.md) removes that trigger, but the next expensive request would have done the same. So these bounds were built and measured with the slow walks.
+
+## Jobs
+
+| Option | Verdict |
+|---|---|
+| Start every job, and give the excess a lower priority, as 0.6.0 did | Unbounded memory. A preempted job holds the allocator's lock, for which the state machine waited up to 0.71 s |
+| 1,024 arenas | Steps over 0.26 s fell from 58 to 95 to at most 3, in three runs. Memory stayed at 2.7 to 3.4 GB, and [elections remained](../bugs/landing/busy-leader-sends-late-heartbeats.md) |
+| At most two walks at once | 0.18 GB and no election, in one run. It restored no handoff, and bounds no other request |
+| One limit on running jobs | Not built. A fetch from the cache waits behind cold reads, and behind any walk |
+| A slot that times out | Not built. Under a flood of long jobs, every one loses its slot and they all compute at once |
+| Suspend a job at its reads of the store | Not built. It may hold a cache's lock that a running job needs |
+| **Classes with their own queues, and a limit on the runnable jobs** | Chosen |
+
+A job may start while fewer are runnable than there are cores, and the first class gets a free core. Each class may always run one or two, so none starves. All have the normal priority, so a lock's holder runs again within a few time slices.
+The allocator's settings therefore stay.
+
+Only while jobs are queued, a monitor reads their threads' states from `/proc` every 2 ms, and starts others for the blocked ones. That covers every kind of wait without a hook in each. A limit on the threads of each class bounds the memory.
+
+A job ends at its next lookup in the store's index once its connection or HTTP request is gone. Every read begins with such a lookup, so no walk needs a check of its own.
+
+Peers' connections have their own threads, and their events go ahead of the clients'. The hub's own jobs never enter a class, and find a free thread since the classes take at most 197 of 512.
+
+## Merge bases
+
+Their cost is unknown beforehand. The first attempt may make 2,048 lookups, and a query that needs more starts again in a class that gets half of the cores. Equal queries share a job, and the answers of long ones are cached.
+
+A leaf marks the queries for `.git` as optional. The hub refuses a long one if another already waits for each slot, and any one while fetches or short queries have waited for 250 ms.
+The leaf then asks nothing more in that update, and not that question for 0.25 to 4 s. A long optional query is not charged to its client's share, since that would delay the client's fetches.
+
+## Busy is not broken
+
+A hub is busy if 32 frames within 50 ms have waited 30 ms for its state machine, or a fetch has waited that long for a core. One whose flush has run for 200 ms, or whose reads fail, is not.
+It says so in its Welcome, and to clients that send it frames. A leaf does not leave a busy hub that it hears for another busy one, and a busy leader does not judge its round trips. No timeout changed.
+
+## Landings beside pushes
+
+| Option | Verdict |
+|---|---|
+| Peers' events first, alone | No gain: the hubs with more CPU accept what the others cannot store. Landings' p99 stayed at 13 s |
+| Start the existing rate limit at 0.5 s of lag | Not built. It takes 3 s to measure a rate, and any slow learner would limit all pushes |
+| The leader fetches a source by its id | Not built. The voters still need the landing's stream |
+| **A window of what the leader and the median voter have stored in the last 250 ms** | Chosen. It needs no estimate of a rate, and applies only within 10 s of a change of the tip log |
