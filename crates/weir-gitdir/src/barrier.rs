@@ -3,6 +3,8 @@
 //! While a command changes the tree, `HEAD`, `index` and `packed-refs` are placeholders, on which git fails. Otherwise a
 //! crash would show a checkout as edits.
 
+mod locks;
+
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -10,6 +12,8 @@ use std::time::{Duration, Instant};
 
 use weir_os::files::{allow_absence, sync_directory};
 
+use self::locks::{FileLock, has_own_lock};
+pub(crate) use self::locks::{is_locked_by_git, wait_for_git_locks};
 use crate::files::{
     Files, PRIVATE_DIRECTORY, StagedFile, close_in_background, delete_file, link_or_copy_file,
     swap_in_file,
@@ -23,11 +27,10 @@ const PENDING_MARKER: &str = "weir/pending";
 const UPDATE_MARKER: &str = "weir/update-started";
 /// The index from before the tree moved. The next one is derived from it.
 pub(crate) const DISCARDED_INDEX_FILE: &str = "weir/discarded-index";
-const INDEX_LOCK_FILE: &str = "index.lock";
-/// git holds it while it moves `HEAD` or the branch of `HEAD`. A plain `git commit` has released the other lock by then.
-const HEAD_LOCK_FILE: &str = "HEAD.lock";
+/// git locks `HEAD` while it moves that or its branch. A plain `git commit` has released the index by then.
+const CHECKOUT_FILES: [&str; 2] = ["index", "HEAD"];
 /// How long an update waits for a git command that took the lock just before the placeholders.
-const UPDATE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const UPDATE_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A file that a barrier replaces. No reader learns what is checked out without opening one of them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +42,7 @@ pub(crate) enum GuardedFile {
 
 impl GuardedFile {
     /// `packed-refs` is replaced before `HEAD` and restored after it, since without it the placeholder of `HEAD` is valid.
-    const ALL: [Self; 3] = [Self::PackedRefs, Self::Head, Self::Index];
+    pub(crate) const ALL: [Self; 3] = [Self::PackedRefs, Self::Head, Self::Index];
 
     pub(crate) fn get_name(self) -> &'static str {
         match self {
@@ -103,7 +106,7 @@ impl Barrier {
     /// Whether `files` has a barrier, whole or in part.
     pub(crate) fn exists(files: &Files) -> io::Result<bool> {
         for guarded in GuardedFile::ALL {
-            if guarded.is_placeholder(files)? {
+            if guarded.is_placeholder(files)? || has_own_lock(files, guarded.get_name()) {
                 return Ok(true);
             }
         }
@@ -111,7 +114,16 @@ impl Barrier {
     }
 
     /// Saves the guarded files, and replaces them.
-    pub(crate) fn install(files: &Files) -> io::Result<Self> {
+    ///
+    /// git reads `packed-refs` and `HEAD` again once it has locked them, and so fails on a placeholder. Their locks are
+    /// therefore needed only here. For the index, see [`Self::exclude_index_writers`].
+    pub(crate) fn install(files: &Files) -> Result<Self> {
+        let (deadline, mut locks) = (Instant::now() + UPDATE_LOCK_TIMEOUT, Vec::new());
+        for guarded in [GuardedFile::Head, GuardedFile::PackedRefs] {
+            if !guarded.is_placeholder(files)? || has_own_lock(files, guarded.get_name()) {
+                locks.push(FileLock::acquire(files, guarded.get_name(), deadline)?);
+            }
+        }
         let mut has_saved_file = false;
         for guarded in GuardedFile::ALL {
             if !guarded.is_placeholder(files)? {
@@ -127,6 +139,7 @@ impl Barrier {
             }
             guarded.install_placeholder(files)?;
         }
+        drop(locks);
         if !files.join(PENDING_MARKER).try_exists()? {
             files.replace_without_sync(PENDING_MARKER, b"")?;
         }
@@ -201,28 +214,14 @@ impl Barrier {
     /// Waits until no git command can put an index of the old position in place. One that takes the lock later finds
     /// that the index is not the one that it has read.
     pub(crate) fn exclude_index_writers(&self) -> Result<()> {
-        wait_for_git_locks(&self.files, UPDATE_LOCK_TIMEOUT)?;
+        wait_for_git_locks(&self.files, CHECKOUT_FILES, UPDATE_LOCK_TIMEOUT)?;
         if !GuardedFile::Index.is_placeholder(&self.files)? {
             self.discard_index()?;
-            wait_for_git_locks(&self.files, UPDATE_LOCK_TIMEOUT)?;
+            wait_for_git_locks(&self.files, CHECKOUT_FILES, UPDATE_LOCK_TIMEOUT)?;
         }
         match GuardedFile::Index.is_placeholder(&self.files)? {
             true => Ok(()),
-            false => Err(Error::HeldLock(INDEX_LOCK_FILE)),
+            false => Err(Error::HeldLock(GuardedFile::Index.get_name().to_owned())),
         }
     }
-}
-
-/// Fails if git holds its lock on the index or `HEAD` for `timeout`. Nothing shows that the holder is dead, so a lock is never deleted.
-pub(crate) fn wait_for_git_locks(files: &Files, timeout: Duration) -> Result<()> {
-    let start_time = Instant::now();
-    for name in [INDEX_LOCK_FILE, HEAD_LOCK_FILE] {
-        while files.join(name).try_exists()? {
-            if start_time.elapsed() >= timeout {
-                return Err(Error::HeldLock(name));
-            }
-            std::thread::sleep(Duration::from_millis(1));
-        }
-    }
-    Ok(())
 }

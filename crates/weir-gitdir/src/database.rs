@@ -2,7 +2,8 @@
 //! the process.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
+use std::io::ErrorKind::{NotFound, UnexpectedEof};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -199,7 +200,8 @@ impl ObjectDatabase {
                 if path.extension() == Some("idx".as_ref()) && !known_paths.contains(&path) {
                     match IndexedPack::open(path.clone(), self.packs.len() < MAX_OPEN_PACK_COUNT) {
                         Ok(pack) => self.packs.push(Rc::new(pack)),
-                        Err(error) if error.kind() == ErrorKind::NotFound => {}
+                        // git skips a truncated index too.
+                        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => {}
                         Err(error) => return Err(add_path(&error, &path)),
                     }
                 }

@@ -30,8 +30,8 @@ pub enum Error {
     #[error("git has migrated .git to the reftable format, which weir cannot read")]
     Reftable,
     /// The holder could write an index or a commit of the old position after the tree has moved.
-    #[error("a git command holds .git/{0}")]
-    HeldLock(&'static str),
+    #[error("a git command holds .git/{0}.lock")]
+    HeldLock(String),
     /// A file of the git directory could not be read, parsed or written.
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -1,14 +1,14 @@
 //! Walks git's commits, the user's own included.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use bstr::{BStr, ByteSlice};
+use bstr::ByteSlice;
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
 use gix_index::entry::Mode;
-use gix_object::{CommitRef, Kind};
+use gix_object::Kind;
 use weir_git::{DIRECTORY_HEADER, MANIFEST_HEADER};
 
 use crate::HASH_KIND;
@@ -18,6 +18,18 @@ use crate::files::Files;
 use crate::input::{PARSED_BYTE_COST, charge_memory, refund_after};
 use crate::record::{Ancestry, CommitRecord, Record};
 use crate::tree::{GitFile, check_directory_depth};
+
+/// Iterates over the values of the header `name` of a commit. Like git, it does not validate the other headers.
+fn iterate_header_values<'a>(object: &'a [u8], name: &'a str) -> impl Iterator<Item = &'a [u8]> {
+    let lines = object.split(|&byte| byte == b'\n');
+    (lines.take_while(|line| !line.is_empty()))
+        .filter_map(move |line| line.strip_prefix(name.as_bytes())?.strip_prefix(b" "))
+}
+
+/// Iterates over the parents of a commit, whose identities may be malformed.
+pub(crate) fn iterate_parent_ids(object: &[u8]) -> impl Iterator<Item = ObjectId> {
+    gix_object::CommitRefIter::from_bytes(object, HASH_KIND).parent_ids()
+}
 
 pub(crate) struct CommitGraph<'a> {
     files: Files,
@@ -82,21 +94,65 @@ impl<'a> CommitGraph<'a> {
             }
             if let Some(&record) = self.records.get(&id) {
                 bases.push(record);
-            } else if let Some((Kind::Commit, object)) = self.find_object(id)? {
-                let commit = CommitRef::from_bytes(&object, HASH_KIND).map_err(convert_error)?;
-                stack.extend(Vec::from_iter(commit.parents()).into_iter().rev());
-                // An amended fork point has that one's files, and not only those of its parents.
-                if let Some(manifest_id) = commit.extra_headers().find(MANIFEST_HEADER) {
-                    let originals = self
-                        .records
-                        .values()
-                        .filter(|record| record.manifest_id.to_string() == *manifest_id);
-                    stack.extend(originals.map(|record| record.git_id));
-                }
+            } else {
+                stack.extend(self.list_private_parents(id)?.into_iter().rev());
             }
         }
         seen_ids.retain(|id| !self.records.contains_key(id));
         Ok((bases, seen_ids))
+    }
+
+    /// Returns the commits from which the object `id`, which weir did not write, descends directly.
+    fn list_private_parents(&self, id: ObjectId) -> io::Result<Vec<ObjectId>> {
+        // Only the ids outlast the object.
+        let parent_ids = refund_after(|| -> io::Result<_> {
+            let Some((Kind::Commit, object)) = self.find_object(id)? else {
+                return Ok(Vec::new());
+            };
+            let mut ids = Vec::new();
+            // An amended fork point has that one's files, and not only those of its parents.
+            if let Some(manifest_id) = iterate_header_values(&object, MANIFEST_HEADER).next() {
+                let originals = (self.records.values())
+                    .filter(|record| record.manifest_id.to_string().as_bytes() == manifest_id);
+                ids.extend(originals.map(|record| record.git_id));
+            }
+            ids.extend(iterate_parent_ids(&object));
+            Ok(ids)
+        })?;
+        charge_memory(size_of_val(&*parent_ids) as u64 * PARSED_BYTE_COST)?;
+        Ok(parent_ids)
+    }
+
+    /// As [`Self::find_bases`], for histories that may be long and unrelated. It skips `unrelated_ids`, and adds each of
+    /// `root_ids` that has no base to them. A history is unrelated as a whole only if it precedes the roots that merge it.
+    pub(crate) fn find_bases_of_roots(
+        &self,
+        root_ids: impl IntoIterator<Item = ObjectId>,
+        unrelated_ids: &mut BTreeSet<ObjectId>,
+    ) -> io::Result<Vec<&'a CommitRecord>> {
+        // For each visited commit, the index of the root from which it was reached.
+        let mut root_indexes = HashMap::<ObjectId, usize>::default();
+        let (mut bases, mut root_relations) = (Vec::new(), Vec::new());
+        for root_id in root_ids {
+            let (root_index, mut stack) = (root_relations.len(), vec![root_id]);
+            // `git gc` may delete a commit and a fetch restore it, with its parents.
+            let mut is_related = !unrelated_ids.contains(&root_id) && !self.contains(root_id);
+            while let Some(id) = stack.pop() {
+                if let Some(&index) = root_indexes.get(&id) {
+                    is_related |= root_relations.get(index) == Some(&true);
+                } else if let Some(record) = self.find_record(id) {
+                    root_indexes.insert(id, root_index);
+                    bases.push(record);
+                    is_related = true;
+                } else if !unrelated_ids.contains(&id) {
+                    root_indexes.insert(id, root_index);
+                    stack.extend(self.list_private_parents(id)?.into_iter().rev());
+                }
+            }
+            root_relations.push(is_related);
+            unrelated_ids.extend((!is_related).then_some(root_id));
+        }
+        Ok(bases)
     }
 
     /// Returns a private ancestor of `start_ids` that weir wrote in a git directory other than `directory_id`, or in a
@@ -108,12 +164,10 @@ impl<'a> CommitGraph<'a> {
     ) -> io::Result<Option<ObjectId>> {
         for id in self.walk_private_commits(start_ids)?.1 {
             let object = self.read_object(id)?.unwrap_or_default();
-            let Ok(commit) = CommitRef::from_bytes(&object, HASH_KIND) else {
-                continue;
-            };
-            let find_header = |name| commit.extra_headers().find_all(name).last();
-            let is_known = |name: &BStr| {
-                (self.records.values()).any(|record| record.manifest_id.to_string() == *name)
+            let find_header = |name| iterate_header_values(&object, name).last();
+            let is_known = |name: &[u8]| {
+                let mut records = self.records.values();
+                records.any(|record| record.manifest_id.to_string().as_bytes() == name)
             };
             if find_header(DIRECTORY_HEADER)
                 .is_some_and(|value| !value.starts_with(directory_id.as_bytes()))
@@ -154,9 +208,7 @@ impl<'a> CommitGraph<'a> {
 
     /// Returns the parents in the commit `id`.
     pub(crate) fn list_parents(&self, id: ObjectId) -> io::Result<Vec<ObjectId>> {
-        let object = self.require_object(id)?;
-        let tokens = gix_object::CommitRefIter::from_bytes(&object, HASH_KIND);
-        Ok(tokens.parent_ids().collect())
+        Ok(iterate_parent_ids(&self.require_object(id)?).collect())
     }
 
     /// Returns the tree of the commit `id`.

@@ -29,7 +29,7 @@ pub(crate) use self::writer::{PackWriter, write_contents};
 use crate::HASH_KIND;
 use crate::error::convert_error;
 use crate::files::delete_file;
-use crate::input::{open_regular_file, read_file};
+use crate::input::{open_regular_file, read_array, read_file};
 
 pub(crate) const PACK_DIRECTORY: &str = "objects/pack";
 /// In the order of creation. A pack exists, for git and for weir, once its index does.
@@ -165,16 +165,48 @@ impl Pack {
         Ok(())
     }
 
-    /// Deletes the pack at `path` if it was never synced, and lacks some of its bytes. Returns whether it did.
+    /// Whether the `.keep` file of the pack at `path` is weir's.
+    pub(crate) fn has_blob_map(path: &Path) -> io::Result<bool> {
+        Ok(read_keep_prefix(path)? == *blob_map::MAGIC)
+    }
+
+    /// Whether the pack at `path` is not synced and has no valid `.keep` file, `.idx` or `.pack`. A power loss leaves
+    /// weir's so. git's own are read-only.
+    pub(crate) fn is_unwritten(path: &Path) -> io::Result<bool> {
+        Ok(!Self::is_synced(path)?
+            && read_keep_prefix(path)?.iter().all(|&byte| byte == 0)
+            && !has_valid_checksums(path)?)
+    }
+
+    /// Whether a file of weir's pack at `path` has lost its end. Like git, it compares the pack's last bytes with the index.
+    pub(crate) fn is_truncated(path: &Path) -> io::Result<bool> {
+        const ID_BYTES: usize = HASH_KIND.len_in_bytes();
+        let read_pack_id = |extension, distance: usize| {
+            let file = open_regular_file(&path.with_extension(extension))?;
+            let offset = file.metadata()?.len().checked_sub(distance as u64);
+            (offset.map(|offset| read_array::<ID_BYTES>(&file, offset))).transpose()
+        };
+        let pack_id = read_pack_id("pack", ID_BYTES)?.filter(|id| *id != [0; ID_BYTES]);
+        Ok(pack_id.is_none()
+            || pack_id != read_pack_id("idx", 2 * ID_BYTES)?
+            || !Self::has_blob_map(path)?)
+    }
+
+    /// Whether weir's pack at `path` is truncated, or was never synced and lacks any of its bytes.
+    fn is_damaged(path: &Path) -> io::Result<bool> {
+        let is_intact = !Self::is_truncated(path)?
+            && (Self::is_synced(path)?
+                || has_valid_checksums(path)?
+                    && BlobMap::is_intact(&read_file(&path.with_extension("keep"))?));
+        Ok(!is_intact)
+    }
+
+    /// Deletes weir's pack at `path` if it is damaged. Returns whether it did.
     pub(crate) fn delete_if_damaged(path: &Path) -> io::Result<bool> {
-        if Self::is_synced(path)?
-            || has_valid_checksum(&path.with_extension("idx"))?
-                && has_valid_checksum(&path.with_extension("pack"))?
-                && BlobMap::is_intact(&read_file(&path.with_extension("keep"))?)
-        {
+        if !Self::is_damaged(path)? {
             return Ok(false);
         }
-        tracing::warn!(path = %path.display(), "deleting a pack that a power loss has damaged");
+        tracing::warn!(path = %path.display(), "deleting a damaged git pack");
         Self::delete(path).map(|()| true)
     }
 
@@ -198,6 +230,18 @@ fn hash_prefix(file: &File, byte_count: u64) -> io::Result<ObjectId> {
         input.consume(length);
     }
     Ok(ObjectId::Sha1(hasher.finalize().into()))
+}
+
+/// Returns the first bytes of the `.keep` file of the pack at `path`, padded with zeros.
+fn read_keep_prefix(path: &Path) -> io::Result<[u8; blob_map::MAGIC.len()]> {
+    let mut prefix = [0; _];
+    open_regular_file(&path.with_extension("keep"))?.read_at(&mut prefix, 0)?;
+    Ok(prefix)
+}
+
+fn has_valid_checksums(path: &Path) -> io::Result<bool> {
+    Ok(has_valid_checksum(&path.with_extension("idx"))?
+        && has_valid_checksum(&path.with_extension("pack"))?)
 }
 
 fn has_valid_checksum(path: &Path) -> io::Result<bool> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use weir_os::files::{allow_absence, sync_directory};
@@ -123,13 +123,25 @@ impl PackSet {
         }
     }
 
-    /// Deletes the packs that a power loss has damaged.
-    pub(crate) fn delete_damaged_packs(&self, files: &Files) -> io::Result<()> {
-        for (name, path) in locate_packs(files)? {
+    /// Deletes weir's damaged packs. Unless `may_follow_power_loss`, only the ends of each are read.
+    pub(crate) fn delete_damaged_packs(
+        &self,
+        files: &Files,
+        may_follow_power_loss: bool,
+    ) -> io::Result<()> {
+        let check_pack = |name: &str, path: &Path| -> io::Result<()> {
             // The record may be older than the pack. Any other kept pack is the user's.
-            if self.iterate_names().any(|own| own == name) || Pack::open(path.clone())?.is_some() {
-                Pack::delete_if_damaged(&path)?;
+            if (may_follow_power_loss || Pack::is_truncated(path)?)
+                && (self.iterate_names().any(|own| own == name)
+                    || Pack::has_blob_map(path)?
+                    || may_follow_power_loss && Pack::is_unwritten(path)?)
+            {
+                Pack::delete_if_damaged(path)?;
             }
+            Ok(())
+        };
+        for (name, path) in locate_packs(files)? {
+            allow_absence(check_pack(&name, &path))?;
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ use walkdir::WalkDir;
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::HASH_KIND;
+use crate::barrier::is_locked_by_git;
 use crate::error::convert_error;
 use crate::files::{Files, PRIVATE_DIRECTORY, close_in_background, delete_file};
 use crate::graph::CommitGraph;
@@ -28,23 +29,24 @@ use crate::record::Record;
 const MIN_KEPT_PACK_BYTES: u64 = 8 << 20;
 /// The entries that each reflog but the stash's keeps. Each can hold a version of `main` of its own.
 const MAX_REFLOG_ENTRY_COUNT: usize = 100;
-/// The entries of a git directory that are not searched for ids. The first three are placeholders during an update.
-const SKIPPED_NAMES: [&str; 9] = [
-    "HEAD",
-    "index",
-    "packed-refs",
-    "objects",
-    "hooks",
-    "lfs",
-    "modules",
-    "shallow",
-    PRIVATE_DIRECTORY,
+/// git's directories that can name commits. Any other is another tool's, or has only objects and programs.
+const STATE_DIRECTORIES: [&str; 6] = [
+    "logs",
+    "rebase-apply",
+    "rebase-merge",
+    "refs",
+    "sequencer",
+    "worktrees",
 ];
+/// A larger file is no state of git, unless it is an index or a reflog.
+const MAX_STATE_FILE_BYTES: u64 = 4 << 20;
+/// The files of a git directory that are not searched for ids. The first three are placeholders during an update.
+const SKIPPED_FILES: [&str; 4] = ["HEAD", "index", "packed-refs", "shallow"];
 
-/// Returns the commits that `root_text` or a file of git reaches, after truncating the reflogs.
+/// Returns weir's commits that `root_text` or a file of git reaches, after truncating the reflogs.
 pub(crate) fn find_used_commits(
     files: &Files,
-    record: &Record,
+    record: &mut Record,
     root_text: &[u8],
 ) -> io::Result<HashSet<ObjectId>> {
     let mut root_ids = Vec::from_iter(iterate_hexadecimal_ids(root_text));
@@ -52,14 +54,26 @@ pub(crate) fn find_used_commits(
         if !is_index(files, path)
             && let Some(mut text) = allow_absence(read_file(path))?
         {
-            if path.starts_with(files.join("logs")) && *path != files.join("logs/refs/stash") {
+            if let Ok(name) = path.strip_prefix(files.join("logs"))
+                && name != Path::new("refs/stash")
+                && !is_locked_by_git(files, &name.to_string_lossy())
+            {
                 text = truncate_reflog(files, path, text)?;
             }
             root_ids.extend(iterate_hexadecimal_ids(&text));
         }
     }
+    let mut unrelated_ids = record.unrelated_ids.clone();
     let graph = CommitGraph::open(files, record);
-    Ok(graph.find_reachable_ids(root_ids, false, |_| false)?.0)
+    // A reflog can name an ancestor of an unrelated commit.
+    graph.find_bases_of_roots(root_ids.iter().copied(), &mut unrelated_ids)?;
+    let named_ids = HashSet::from_iter(root_ids.iter().copied());
+    unrelated_ids.retain(|id| named_ids.contains(id));
+    let (used_ids, _) =
+        graph.find_reachable_ids(root_ids, false, |id| unrelated_ids.contains(&id))?;
+    drop(graph);
+    record.unrelated_ids = unrelated_ids;
+    Ok(used_ids)
 }
 
 fn is_index(files: &Files, path: &Path) -> bool {
@@ -71,11 +85,25 @@ fn is_index(files: &Files, path: &Path) -> bool {
 /// Returns the files that can name commits: refs, reflogs, linked working trees, and the state of a rebase or a bisection.
 pub(crate) fn list_state_files(files: &Files) -> io::Result<Vec<PathBuf>> {
     let entries = WalkDir::new(&files.path).into_iter().filter_entry(|entry| {
-        entry.depth() != 1 || !SKIPPED_NAMES.iter().any(|name| entry.file_name() == *name)
+        let is_in = |names: &[&str]| names.iter().any(|name| entry.file_name() == *name);
+        match (entry.depth(), entry.file_type().is_dir()) {
+            (1, true) => is_in(&STATE_DIRECTORIES),
+            (1, false) => !is_in(&SKIPPED_FILES),
+            _ => true,
+        }
     });
-    let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
-    entries.retain(|entry| entry.file_type().is_file());
-    Ok(entries.into_iter().map(|entry| entry.into_path()).collect())
+    let mut paths = Vec::new();
+    for entry in entries {
+        let entry = entry?;
+        if entry.file_type().is_file()
+            && (entry.path().starts_with(files.join("logs"))
+                || is_index(files, entry.path())
+                || (entry.path().metadata()).is_ok_and(|file| file.len() <= MAX_STATE_FILE_BYTES))
+        {
+            paths.push(entry.into_path());
+        }
+    }
+    Ok(paths)
 }
 
 pub(crate) fn iterate_hexadecimal_ids(text: &[u8]) -> impl Iterator<Item = ObjectId> {
@@ -317,8 +345,10 @@ impl ObsoletePacks {
                     .filter(|name| paths.get(name).is_some_and(is_idle)),
             );
         }
-        // `git maintenance` lists the old packs in this one.
-        delete_file(&files.join(PACK_DIRECTORY).join("multi-pack-index"))?;
+        // `git maintenance` lists the old packs in these.
+        let index_path = files.join(PACK_DIRECTORY).join("multi-pack-index");
+        delete_file(&index_path)?;
+        allow_absence(fs::remove_dir_all(index_path.with_extension("d")))?;
         names.retain(|name| !record.packs.iterate_names().any(|own| own == name));
         let mut open_files = Vec::new();
         for path in names.iter().filter_map(|name| paths.get(name)) {

@@ -12,7 +12,7 @@ use weir_git::{DIRECTORY_HEADER, MANIFEST_HEADER, encode_commit};
 use crate::files::Files;
 use crate::pack_set::PackSet;
 use crate::plan::UnlandedFork;
-use crate::refs::GitHead;
+use crate::refs::{BRANCH_PREFIX, GitHead};
 use crate::{IndexState, Position, RefVersion, TreePath};
 
 pub(crate) const RECORD_FILE: &str = "weir/record.json";
@@ -51,6 +51,10 @@ pub(crate) struct Record {
     pub replaced_refs_hash: Option<Id>,
     /// The replacement commits that the last update wrote.
     pub replacement_ids: BTreeSet<ObjectId>,
+    /// Commits that git's refs or reflogs name and that reach none of `commits`, such as those of a fetched repository.
+    /// A walk stops at them.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unrelated_ids: BTreeSet<ObjectId>,
     /// Parents precede children. Every object that one of them reaches is in `packs`.
     pub commits: Vec<CommitRecord>,
     #[serde(flatten)]
@@ -162,6 +166,11 @@ impl Record {
             true => &self.replaced_refs,
             false => &[],
         }
+    }
+
+    /// Iterates over the full names of the branches that the last update wrote.
+    pub(crate) fn iterate_branch_refs(&self) -> impl Iterator<Item = &str> {
+        (self.refs.keys().map(String::as_str)).filter(|name| name.starts_with(BRANCH_PREFIX))
     }
 
     /// An empty file is the record of a new directory.

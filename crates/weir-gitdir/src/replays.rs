@@ -6,11 +6,9 @@ use std::io;
 
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
-use gix_object::CommitRef;
 
-use crate::HASH_KIND;
 use crate::files::Files;
-use crate::graph::CommitGraph;
+use crate::graph::{CommitGraph, iterate_parent_ids};
 use crate::record::Record;
 use crate::reflog::{Reflog, ReflogEntry, parse_reflog_entry};
 
@@ -88,11 +86,7 @@ fn is_related(
             break result;
         }
         walked_ids.push(id);
-        let object = graph.read_object(id)?.unwrap_or_default();
-        let Ok(commit) = CommitRef::from_bytes(&object, HASH_KIND) else {
-            break false;
-        };
-        next_id = commit.parents().next();
+        next_id = iterate_parent_ids(&graph.read_object(id)?.unwrap_or_default()).next();
         // An amended root has no parent, and stands for its original. Another tree's root may name the same manifest.
         if next_id.is_none() {
             break !graph.find_bases(&[id])?.is_empty()

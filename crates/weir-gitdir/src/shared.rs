@@ -123,6 +123,15 @@ impl SharedPacks {
         *self.state.write() = SharedState::default();
     }
 
+    /// Deletes the packs that were truncated through a tree's link.
+    pub(crate) fn delete_truncated_packs(&self) -> io::Result<()> {
+        let packs = self.read_state()?.packs.clone();
+        if (packs.iter()).any(|pack| !matches!(Pack::is_truncated(&pack.path), Ok(false))) {
+            self.forget_state();
+        }
+        self.read_state().map(drop)
+    }
+
     /// Whether a tree has needed many blobs. The [`PackFollower`] packs new ones only then.
     pub fn is_in_use(&self) -> io::Result<bool> {
         Ok(self.read_state()?.count_packed_blobs() >= MIN_PACK_BLOB_COUNT)

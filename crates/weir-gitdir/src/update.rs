@@ -8,12 +8,13 @@ use weir_format::path::is_within;
 use weir_format::{Id, Kind};
 use weir_os::files::allow_absence;
 
-use crate::barrier::{Barrier, GuardedFile, GuardedRefs};
+use crate::barrier::{Barrier, GuardedFile, GuardedRefs, UPDATE_LOCK_TIMEOUT, wait_for_git_locks};
 use crate::commits::{CommitWriter, REMOTE_PREFIX, WrittenHistory};
 use crate::files::{Files, delete_file};
 use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
 use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
+use crate::input::refund_after;
 use crate::links::KnownAncestry;
 use crate::prune::find_used_commits;
 use crate::record::{CommitRecord, Record};
@@ -111,9 +112,15 @@ pub(crate) fn prepare_refs(
 pub(crate) fn read_old_state<'a>(
     files: &'a Files,
     barrier: &Barrier,
-    record: &Record,
+    record: &mut Record,
+    target: &Target<'_>,
     has_moved: bool,
 ) -> Result<OldState<'a>> {
+    // git cannot start to move a branch behind the barrier, but it can finish.
+    let branch_ref = format!("{BRANCH_PREFIX}{}", target.position.branch);
+    let names = record.iterate_branch_refs().chain([&*branch_ref]);
+    let names = names.filter(|name| is_valid_ref_name(name));
+    wait_for_git_locks(files, names, UPDATE_LOCK_TIMEOUT)?;
     let refs = Refs::open(files, &barrier.locate_previous(GuardedFile::PackedRefs)?)?;
     let head_path = barrier.locate_previous(GuardedFile::Head)?;
     if has_moved {
@@ -135,14 +142,23 @@ pub(crate) fn read_old_state<'a>(
             private_refs.insert(name, id);
         }
     }
-    let bases = graph.find_bases(&Vec::from_iter(private_refs.values().copied()))?;
+    let mut root_refs = Vec::from_iter(&private_refs);
+    root_refs.sort_by_key(|(name, _)| !name.starts_with("refs/remotes/"));
+    let root_ids = root_refs.into_iter().map(|(_, &id)| id);
+    let mut unrelated_ids = record.unrelated_ids.clone();
+    // git cannot merge a history that is unreadable either.
+    let bases = refund_after(|| graph.find_bases_of_roots(root_ids, &mut unrelated_ids))
+        .inspect_err(|error| tracing::warn!(%error, "cannot read the history of git's refs"));
+    let base_ids = bases.iter().flatten().map(|base| base.git_id).collect();
+    drop(graph);
+    record.unrelated_ids = unrelated_ids;
     Ok(OldState {
         head: refs.read_head(&head_path)?,
         refs,
         private_refs,
         obsolete_names,
         packed_hash,
-        base_ids: bases.iter().map(|base| base.git_id).collect(),
+        base_ids,
     })
 }
 
@@ -332,7 +348,14 @@ fn prune_history(
         .iter()
         .filter(|commit| history.ancestry.base_ids.contains(&commit.manifest_id));
     let base_lines = encode_id_lines(bases.map(|commit| commit.git_id));
-    let used_ids = find_used_commits(files, record, &[root_text, &base_lines].concat())?;
+    let root_text = [root_text, &base_lines].concat();
+    let used_ids = match refund_after(|| find_used_commits(files, record, &root_text)) {
+        Ok(ids) => ids,
+        Err(error) => {
+            tracing::warn!(%error, "cannot prune the commits of a git directory");
+            return Ok(());
+        }
+    };
     let gaps = remove_gap_commits(&mut record.commits, |_| false);
     record
         .commits

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use gix_object::Kind;
 use weir_history::History;
+use weir_os::confinement::run_unconfined;
 
 use super::GitDirectory;
 use crate::pack_set::{ALTERNATE_DIRECTORY, MAX_PRIVATE_PACK_COUNT};
@@ -16,15 +17,23 @@ use crate::tree::TreeBuilder;
 use crate::{Result, SharedPacks};
 
 impl GitDirectory {
-    /// Writes the objects of every recorded commit again, if a pack is missing. They keep their ids, so private commits
+    /// Writes the objects of every recorded commit again, if a pack is missing or truncated. They keep their ids, so private commits
     /// keep their parents (journal/design/git-faults.md).
     pub fn restore_lost_objects(
         &mut self,
         history: &History,
         shared_packs: &Arc<SharedPacks>,
     ) -> Result<()> {
+        if !std::mem::replace(&mut self.has_checked_packs, true) {
+            self.delete_damaged_packs(false);
+        }
         if !self.record.packs.has_lost_pack(&self.files)? {
             return Ok(());
+        }
+        // The lost pack may have been a link.
+        let shared = shared_packs.clone();
+        if let Err(error) = run_unconfined(move || shared.delete_truncated_packs()) {
+            tracing::info!(%error, "cannot check the shared git packs");
         }
         let mut record = self.record.clone();
         let commits = std::mem::take(&mut record.commits);
@@ -54,11 +63,12 @@ impl GitDirectory {
     /// `.weir/git-packs`, which must be a read-only view of that entry of `public_directory`.
     pub fn use_read_only_links(&mut self, public_directory: &Path) {
         self.files.alternate_path = Some(public_directory.join(ALTERNATE_DIRECTORY));
-        self.delete_damaged_packs();
+        self.delete_damaged_packs(true);
     }
 
-    pub(super) fn delete_damaged_packs(&self) {
-        if let Err(error) = self.record.packs.delete_damaged_packs(&self.files) {
+    pub(super) fn delete_damaged_packs(&self, may_follow_power_loss: bool) {
+        let packs = &self.record.packs;
+        if let Err(error) = packs.delete_damaged_packs(&self.files, may_follow_power_loss) {
             tracing::warn!(%error, "cannot check the git packs");
         }
     }

@@ -88,6 +88,7 @@ impl GitDirectory {
     /// Frees the index that [`Self::read_index`] has kept for an update. Call it when a command ends.
     pub fn release_index(&mut self) {
         (self.old_index.index, self.old_index.diff) = (None, None);
+        self.has_checked_packs = false;
     }
 
     /// Tells the next update what a command has written.

@@ -40,7 +40,7 @@ impl GitDirectory {
         exclude_metadata_directory(files)?;
         let has_moved =
             take(&mut self.has_moved) || record.position.as_ref() != Some(&target.position);
-        let old = read_old_state(files, &barrier, &record, has_moved)?;
+        let old = read_old_state(files, &barrier, &mut record, target, has_moved)?;
         // Unless the tree has moved, git keeps its index.
         let has_moved = has_moved || !barrier.locate_previous(GuardedFile::Index)?.try_exists()?;
         let (mut old_index, diff) = (None, self.old_index.diff.take());

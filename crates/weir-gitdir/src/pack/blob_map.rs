@@ -4,7 +4,7 @@ use gix_hash::ObjectId;
 use weir_format::Id;
 
 /// Starts the encoding. Each row then has 32 bytes of weir id and 20 of git id. After them is a CRC-32, unless 0.5.0 wrote them.
-const MAGIC: &[u8] = b"weir blob ids 1\n";
+pub(super) const MAGIC: &[u8; 16] = b"weir blob ids 1\n";
 const ROW_BYTES: usize = 32 + 20;
 
 pub(crate) struct BlobMap {

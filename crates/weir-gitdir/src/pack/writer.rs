@@ -206,7 +206,7 @@ impl PackWriter {
             blobs: BlobMap::new(self.blob_ids.into_iter().collect()),
         };
         // A pack is named by its content, and the present one may be synced.
-        if Pack::exists(&pack.path)? {
+        if Pack::exists(&pack.path)? && !Pack::delete_if_damaged(&pack.path)? {
             return delete_file(&self.temporary_path).map(|()| pack);
         }
         let write_file = |path: &Path, content: &[u8]| {

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use super::{GitUser, land_task, start_project, start_task};
 use crate::support::{Agent, get_string, wait_until};
 
-fn write_hook(agent: &Agent, name: &str, script: &str) {
+pub(super) fn write_hook(agent: &Agent, name: &str, script: &str) {
     let path = format!(".git/hooks/{name}");
     agent.write_file(&path, format!("#!/bin/sh\n{script}\n"));
     let permissions = fs::Permissions::from_mode(0o755);
