@@ -23,7 +23,11 @@ A daemon holds the token in memory, and writes it again after the next command, 
 
 A token file that may not be read counts as absent. At first it failed every command, even a query or one with `WEIR_TOKEN`.
 
-**Left:** in a `--no-git` tree, a tool that skips only the root's `.git` still finds it. Archives still include the store.
+That left the token of a `--no-git` tree, and every sandbox's, to a tool that skips only the root's `.git`. The user's state directory still loses for the reasons above.
+Those files are now empty, and an extended attribute holds the token. It moves and is copied with the tree, ends with it, and needs the file's read permission, while `zip`, GNU `tar` and `grep` do not see it.
+A file's content wins over its attribute, and is moved there when the leaf opens. That migrates 0.6.0's leaves, and is the fallback on a file system without attributes.
+
+**Left:** an archiver that stores attributes, as `bsdtar` does by default. Archives still include the store.
 
 ## The replaced log
 

@@ -60,7 +60,7 @@ impl Drop for ReadScope {
 }
 
 /// Charges `byte_count` bytes of memory. It precedes each allocation whose size a file determines.
-pub(crate) fn charge_memory(byte_count: u64) -> io::Result<()> {
+pub fn charge_memory(byte_count: u64) -> io::Result<()> {
     let create_error = |limit: u64| {
         let message = format!("reading git's files needs over {} MiB", limit >> 20);
         io::Error::new(ErrorKind::FileTooLarge, message)
@@ -78,6 +78,12 @@ pub(crate) fn charge_memory(byte_count: u64) -> io::Result<()> {
         None if byte_count > MAX_ALLOCATION_BYTES => Err(create_error(MAX_ALLOCATION_BYTES)),
         None => Ok(()),
     })
+}
+
+/// Returns how many more bytes this thread may charge, or `None` if it has no budget.
+pub fn get_remaining_budget() -> Option<u64> {
+    let used_bytes = ReadBudget::get_current()?.used_bytes.load(Relaxed);
+    Some(MAX_SANDBOX_GIT_MEMORY_BYTES.saturating_sub(used_bytes))
 }
 
 /// Calls `work`, and refunds its charges. The caller charges for what it keeps of the result.

@@ -60,7 +60,7 @@ pub use self::buffer::release_idle_buffers;
 pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrefetchedIndex, PrivateChanges};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
-pub use self::input::{ReadBudget, ReadScope};
+pub use self::input::{ReadBudget, ReadScope, charge_memory, get_remaining_budget};
 pub use self::monitor::{DirectorySnapshot, MonitorSnapshot};
 pub use self::plan::{is_fork_point, is_landed};
 pub use self::prune::PackMaintenance;

@@ -24,6 +24,10 @@ pub trait Caller: Send + Sync {
     /// read it for a query, and otherwise write it. Returns the mount points in the tree, relative to
     /// `root`, for which that does not hold.
     fn check_tree_access(&self, root: &Path) -> ApiResult<Vec<PathBuf>>;
+    /// Returns those of the paths of [`Self::check_tree_access`] that lead to the daemon's files, and are only read-only.
+    fn list_read_only_paths(&self, _root: &Path) -> Vec<PathBuf> {
+        Vec::new()
+    }
     /// Fails unless the caller itself could create the absolute path `directory`, or files in it.
     fn check_new_directory(&self, directory: &Path) -> ApiResult<()>;
     /// Sends a remark that is neither a result nor an error.

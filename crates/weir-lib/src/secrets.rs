@@ -68,8 +68,9 @@ fn is_committed_by_git(directory: &Path, file_name: &Path) -> bool {
     // git exits with 0 for an ignored path, and with 128 outside a working tree.
     const NOT_IGNORED_EXIT_STATUS: i32 = 1;
     let mut command = Command::new("git");
+    // A sandbox may have written the repository's settings.
     command
-        .args(["check-ignore", "--quiet"])
+        .args(["-c", "core.fsmonitor=false", "check-ignore", "--quiet"])
         .arg(Path::new(".").join(file_name))
         .current_dir(directory);
     let status = command.stdin(Stdio::null()).stderr(Stdio::null()).status();

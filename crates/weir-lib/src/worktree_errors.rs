@@ -163,6 +163,7 @@ impl From<Error> for ApiError {
                  `git add --force PATH`",
             )
             .with_detail("paths", escape_paths(&paths)),
+            Error::TooManyPaths => create_error(ErrorCode::LimitExceeded, "delete some of those files, or move them out of the tree"),
             Error::ForeignPath(_) => create_error(ErrorCode::Forbidden, FOREIGN_MOUNT_HINT),
             Error::NothingToCommit => create_error(
                 ErrorCode::NothingToCommit,

@@ -16,7 +16,9 @@ use weir_sync::{Identity, IdentityStatus, Request, Response};
 use crate::LeafHandle;
 use crate::driver::{DriverHandle, PendingRequest};
 use crate::error::{IoContext, NodeError};
-use crate::files::{create_private_directory, write_private_file};
+use crate::files::{
+    create_private_directory, hide_secret_file, read_secret_file, write_secret_file,
+};
 
 /// Has a file for each identity, named by its number. Archivers and searches skip a directory called `.git`.
 const TOKEN_DIRECTORY: &str = "identities/.git";
@@ -74,8 +76,8 @@ pub(crate) fn read_tokens(leaf_directory: &Path) -> Result<Vec<(Identity, String
                 .to_str()
                 .and_then(|name| name.parse().ok())
             {
-                let token = fs::read_to_string(entry.path())?;
-                tokens.push((Identity(number), token.trim().to_owned()));
+                hide_secret_file(&entry.path());
+                tokens.push((Identity(number), read_secret_file(&entry.path())?));
             }
         }
         Ok(tokens)
@@ -114,13 +116,9 @@ impl LeafHandle {
         else {
             unreachable!("the request is answered with an identity");
         };
-        let path = self.get_token_path(identity);
         let store_token = || {
             driver.begin_request(Request::Flush).wait(FLUSH_TIMEOUT)?;
-            let directory = path.parent().expect("the file has a directory");
-            create_private_directory(directory)
-                .with_operation(|| format!("create {}", directory.display()))?;
-            write_private_file(&path, format!("{token}\n").as_bytes())
+            self.store_token(identity, token)
         };
         if let Err(error) = store_token() {
             drop(driver.begin_request(Request::RemoveIdentity { identity }));
@@ -139,10 +137,7 @@ impl LeafHandle {
                 "the tree has been removed".to_owned(),
             ));
         }
-        write_private_file(
-            &self.get_token_path(binding.identity),
-            format!("{token}\n").as_bytes(),
-        )?;
+        self.store_token(binding.identity, token)?;
         let previous_token = std::mem::replace(&mut *binding.token.write(), token.to_owned());
         let request = Request::ReplaceToken {
             token: token.to_owned(),
@@ -171,7 +166,8 @@ impl LeafHandle {
         let path = self.get_token_path(identity);
         match fs::remove_file(&path) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => sync_directory(path.parent().expect("the file has a directory")),
+            Err(_) => Ok(()),
+            Ok(()) => sync_directory(path.parent().expect("the file has a directory")),
         }
         .with_operation(|| format!("delete {}", path.display()))
     }
@@ -230,6 +226,14 @@ impl LeafHandle {
             inner: self.inner.clone(),
             binding: Some(binding.clone()),
         }
+    }
+
+    fn store_token(&self, identity: Identity, token: &str) -> Result<(), NodeError> {
+        let path = self.get_token_path(identity);
+        let directory = path.parent().expect("the file has a directory");
+        create_private_directory(directory)
+            .with_operation(|| format!("create {}", directory.display()))?;
+        write_secret_file(&path, token)
     }
 
     fn get_token_path(&self, identity: Identity) -> PathBuf {

@@ -37,7 +37,7 @@ pub use config::{
 pub use driver::frame_memory;
 pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};
-pub use files::write_private_file;
+pub use files::{hide_secret_file, read_secret_file, write_private_file, write_secret_file};
 pub use hub::{
     DeferredLandings, HttpHandler, HubHandle, RecentRequests, TIP_LOG_DIRECTORY, run_hub,
     select_landing_sources,

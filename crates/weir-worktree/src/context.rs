@@ -25,6 +25,8 @@ pub struct TreeContext<'a> {
     pub caller: Option<&'a Caller>,
     /// Paths at which the caller sees other files than this process. A command that would use one fails.
     pub foreign_paths: &'a [Vec<u8>],
+    /// Those of `foreign_paths` at which the caller sees the same files, and may only read them.
+    pub read_only_paths: &'a [Vec<u8>],
     /// The state of the tree's `.git`, if weir made it.
     pub git: Option<&'a GitState<'a>>,
     /// Returns whether a branch is protected.
@@ -62,6 +64,7 @@ impl<'a> TreeContext<'a> {
             sink,
             caller: None,
             foreign_paths: &[],
+            read_only_paths: &[],
             git: None,
             is_protected: &|_| false,
             is_own_commit: &|_| false,

@@ -112,6 +112,9 @@ pub enum Error {
     /// The command would use this one of [`crate::TreeContext::foreign_paths`].
     #[error("{} is mounted differently for this command and for the daemon", escape_path(.0))]
     ForeignPath(Vec<u8>),
+    /// The untracked or changed paths of a sandboxed tree exceed its share of the daemon's memory.
+    #[error("listing this tree's new and changed files needs over {} MiB of the daemon's memory", weir_format::limits::MAX_SANDBOX_GIT_MEMORY_BYTES >> 20)]
+    TooManyPaths,
     /// The tree, or the named part of it, equals the checked-out manifest.
     #[error("nothing to commit")]
     NothingToCommit,

@@ -88,6 +88,11 @@ impl<'a> TreeRegistry<'a> {
         Ok(resolve_link(&self.get_entry_path(root))?.is_some())
     }
 
+    /// As [`Self::is_registered`], also if the tree is gone. It does not use `root`, whose server may be paused.
+    pub fn has_entry(&self, root: &Path) -> bool {
+        self.get_entry_path(root).is_symlink()
+    }
+
     /// Forgets the tree that was at `root`. An entry that stays costs only time.
     pub fn unregister_tree(&self, root: &Path) {
         let entry = self.get_entry_path(root);
@@ -101,16 +106,22 @@ impl<'a> TreeRegistry<'a> {
         Ok(find_linked_leaf(root)?.as_deref() == Some(self.leaf_directory))
     }
 
+    /// Returns a link to each registered tree, without using those trees.
+    pub fn list_entries(&self) -> Result<Vec<PathBuf>> {
+        let directory = self.leaf_directory.join(REGISTRY_DIRECTORY);
+        let entries =
+            allow_absence(fs::read_dir(&directory)).at_path("list directory", &directory)?;
+        let paths = entries.into_iter().flatten().map(|entry| Ok(entry?.path()));
+        paths
+            .collect::<std::io::Result<_>>()
+            .at_path("list directory", &directory)
+    }
+
     /// Returns the roots of the registered trees that still exist.
     pub fn list_roots(&self) -> Result<BTreeSet<PathBuf>> {
-        let directory = self.leaf_directory.join(REGISTRY_DIRECTORY);
         let mut roots = BTreeSet::new();
-        for entry in allow_absence(fs::read_dir(&directory))
-            .at_path("list directory", &directory)?
-            .into_iter()
-            .flatten()
-        {
-            if let Some(root) = resolve_link(&entry.at_path("list directory", &directory)?.path())?
+        for entry in self.list_entries()? {
+            if let Some(root) = resolve_link(&entry)?
                 && self.is_linked(&root)?
                 && WorkingTree::exists(&root)?
             {

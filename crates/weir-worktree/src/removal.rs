@@ -62,6 +62,24 @@ impl NestedContent {
         Ok(content)
     }
 
+    /// Searches the sandboxed tree that the daemon has mounted at `root`, and the host sees at `directory`. It reads no file
+    /// that the sandbox can write, and returns paths below `directory`.
+    pub fn find_in_sandbox(root: &Path, directory: &Path) -> Result<Self> {
+        let tree_roots = list_nested_trees(root)?;
+        let tree_roots =
+            tree_roots.ok_or_else(|| Error::MountDisconnected(ErrorKind::NotConnected.into()))?;
+        let paths = tree_roots
+            .iter()
+            .filter_map(|path| path.strip_prefix(root).ok());
+        let mut mount_points = list_mount_points(directory)?;
+        mount_points.retain(|path| *path != directory.join(".git"));
+        Ok(Self {
+            tree_roots: paths.map(|path| directory.join(path)).collect(),
+            mount_points,
+            permission_error: None,
+        })
+    }
+
     /// Returns the subdirectories that must be searched too.
     fn search_directory(&mut self, root: &Path, directory: &Path) -> Result<Vec<PathBuf>> {
         let mut subdirectories = Vec::new();

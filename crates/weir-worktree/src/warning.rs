@@ -17,7 +17,7 @@ pub struct Warning {
 pub enum WarningKind {
     /// An untracked directory that the user may not read. It is left out.
     Unreadable,
-    /// Tracked files that a mount or a device file hides, as in a sandbox. They count as unchanged.
+    /// Files that a mount or a device file hides, as in a sandbox. They count as unchanged.
     Masked,
     /// It was ignored until an update changed the rules. It is left out.
     PreviouslyIgnored,

@@ -403,6 +403,23 @@ impl WorkingTree {
         self.run_command(context, |tree| tree.kind.list_referenced_contents(tree))
     }
 
+    /// Returns the manifests and the contents that a recovery would read, until [`Self::sync_files`] or the next flush.
+    pub fn list_journal_references(&self) -> Vec<Reference> {
+        let mut references = Vec::new();
+        for transition in self.shared.tree.lock().journal.transitions() {
+            let ids = [transition.from, transition.to].into_iter().flatten();
+            references.extend(ids.map(Reference::manifest));
+            let files = (transition.overrides.iter()).flat_map(|change| [change.old, change.new]);
+            references.extend(files.flatten().map(|file| file.content));
+        }
+        references
+    }
+
+    /// Syncs the files of all earlier commands.
+    pub fn sync_files(&self) -> Result<()> {
+        self.shared.run_flush(FlushPriority::Awaited)
+    }
+
     /// Returns the attributes of each of `paths` that is an unedited file, in one request to the mount's server.
     /// Returns `None` for a tree of plain files, or a server of 0.5.0.
     pub fn read_mounted_stats(

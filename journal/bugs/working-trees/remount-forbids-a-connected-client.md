@@ -10,4 +10,4 @@
 
 **Rejected.** Reading the table again: Landlock has confined the connection's thread by then.
 
-**Test.** `a_connection_from_before_a_new_mount_gets_a_retryable_error` in `crates/weir/tests/e2e/identities/boundary.rs`.
+**Test.** `a_connection_from_before_a_new_mount_uses_that_mount` in `crates/weir/tests/e2e/identities/boundary.rs`.

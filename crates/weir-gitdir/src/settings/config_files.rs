@@ -1,5 +1,6 @@
 //! Lists every entry that git may read for a working tree. It evaluates no condition and starts no process.
 
+use std::cell::RefCell;
 use std::env;
 use std::ffi::OsString;
 use std::io;
@@ -85,8 +86,28 @@ impl Entry {
             ..Default::default()
         };
         let path = gix_config::Path::from(bstr::BString::from(value.clone()));
-        path.interpolate(context).ok()
+        let path = path.interpolate(context).ok()?;
+        Some(SANDBOX_ROOTS.with_borrow(|roots| {
+            let translate = |[caller_root, own_root]: &[PathBuf; 2]| {
+                Some(own_root.join(path.strip_prefix(caller_root).ok()?))
+            };
+            roots
+                .as_ref()
+                .and_then(translate)
+                .unwrap_or_else(|| path.clone())
+        }))
     }
+}
+
+thread_local! {
+    /// The arguments of [`set_sandbox_root`].
+    static SANDBOX_ROOTS: RefCell<Option<[PathBuf; 2]>> = const { RefCell::new(None) };
+}
+
+/// Makes this thread, which is confined to the tree at `own_root`, look there for each path in git's settings that is below
+/// `caller_root`, where its sandbox sees that tree.
+pub fn set_sandbox_root(caller_root: &Path, own_root: &Path) {
+    SANDBOX_ROOTS.set(Some([caller_root, own_root].map(Path::to_owned)));
 }
 
 pub(super) fn parse_entries(text: &[u8]) -> io::Result<Vec<Entry>> {

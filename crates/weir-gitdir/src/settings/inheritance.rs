@@ -18,7 +18,7 @@ use crate::error::convert_error;
 use crate::files::copy_file;
 use crate::input::add_path;
 
-/// Their entries describe one repository's storage and refs.
+/// Treader entries describe one repository's storage and refs.
 const PRIVATE_SECTIONS: [&str; 6] = [
     "branch",
     "core",
@@ -36,9 +36,60 @@ const INHERITED_CORE_KEYS: [&str; 7] = [
     "core.untrackedcache",
     "core.whitespace",
 ];
+/// The other sections that a sandbox gets. Any that is not listed may hold a credential, as `http`, `url` and `credential` do.
+const SANDBOX_SECTIONS: [&str; 35] = [
+    "add",
+    "advice",
+    "am",
+    "apply",
+    "author",
+    "blame",
+    "checkout",
+    "clean",
+    "color",
+    "column",
+    "commit",
+    "committer",
+    "core",
+    "diff",
+    "filter",
+    "format",
+    "gc",
+    "grep",
+    "hook",
+    "hooks",
+    "i18n",
+    "include",
+    "includeif",
+    "interactive",
+    "log",
+    "merge",
+    "notes",
+    "pretty",
+    "pull",
+    "rebase",
+    "rerere",
+    "stash",
+    "status",
+    "tag",
+    "user",
+];
+
+/// Who can read the `.git` that inherits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TreeReader {
+    /// Whoever can read the source.
+    Host,
+    /// A sandbox, which gets no setting that may hold a credential.
+    Sandbox,
+}
 
 /// Copies what the git working tree at `source_root` shares with its worktrees to the one at `tree_root`.
-pub fn inherit_from_tree(source_root: &Path, tree_root: &Path) -> io::Result<()> {
+pub fn inherit_from_tree(
+    source_root: &Path,
+    tree_root: &Path,
+    reader: TreeReader,
+) -> io::Result<()> {
     let source = find_common_directory(source_root)?;
     // A daemon may see files that its caller may not.
     let real_root = source_root.canonicalize()?;
@@ -49,7 +100,7 @@ pub fn inherit_from_tree(source_root: &Path, tree_root: &Path) -> io::Result<()>
             return Err(add_path(&io::Error::other(message), &path));
         }
     }
-    copy_shared_files(&source, tree_root)
+    copy_shared_files(&source, tree_root, reader)
 }
 
 /// Copies git's template directory to the git working tree at `tree_root`. It may run git.
@@ -60,12 +111,16 @@ pub fn inherit_from_template(tree_root: &Path) -> io::Result<()> {
             .or_else(|| Some(find_git_prefix()?.join("share/git-core/templates"))),
     };
     directory.map_or(Ok(()), |directory| {
-        copy_shared_files(&std::path::absolute(directory)?, tree_root)
+        copy_shared_files(
+            &std::path::absolute(directory)?,
+            tree_root,
+            TreeReader::Host,
+        )
     })
 }
 
 /// A repeat adds nothing.
-fn copy_shared_files(source: &Path, tree_root: &Path) -> io::Result<()> {
+fn copy_shared_files(source: &Path, tree_root: &Path, reader: TreeReader) -> io::Result<()> {
     let target = find_common_directory(tree_root)?;
     let copy_files = || {
         let hooks_path = target.join("hooks");
@@ -84,7 +139,7 @@ fn copy_shared_files(source: &Path, tree_root: &Path) -> io::Result<()> {
                 append_text(&target.join(name), &text)?;
             }
         }
-        copy_settings(source, &target)
+        copy_settings(source, &target, reader)
     };
     copy_files().map_err(|error| add_path(&error, source))
 }
@@ -127,7 +182,7 @@ fn relocate_path(path: PathBuf, [source, target]: [&Path; 2]) -> PathBuf {
     }
 }
 
-fn copy_settings(source: &Path, target: &Path) -> io::Result<()> {
+fn copy_settings(source: &Path, target: &Path, reader: TreeReader) -> io::Result<()> {
     let read_entries = |directory: &Path| {
         parse_entries(&read_optional_file(&directory.join("config"))?.unwrap_or_default())
     };
@@ -143,7 +198,7 @@ fn copy_settings(source: &Path, target: &Path) -> io::Result<()> {
             let path = relocate_path(path, [source, target]);
             entry.value = Some(path.into_os_string().into_vec());
         }
-        if is_inherited(&entry)
+        if is_inherited(&entry, reader)
             && !old_entries.contains(&entry)
             && let Some(key) = gix_config::KeyRef::parse_unvalidated(entry.key.as_str().into())
         {
@@ -160,9 +215,10 @@ fn copy_settings(source: &Path, target: &Path) -> io::Result<()> {
     }
 }
 
-fn is_inherited(entry: &Entry) -> bool {
+fn is_inherited(entry: &Entry, reader: TreeReader) -> bool {
     let section = entry.key.split('.').next().unwrap_or_default();
-    !PRIVATE_SECTIONS.contains(&section) || INHERITED_CORE_KEYS.contains(&&*entry.key)
+    (!PRIVATE_SECTIONS.contains(&section) || INHERITED_CORE_KEYS.contains(&&*entry.key))
+        && (reader == TreeReader::Host || SANDBOX_SECTIONS.contains(&section))
 }
 
 fn append_text(path: &Path, text: &[u8]) -> io::Result<()> {

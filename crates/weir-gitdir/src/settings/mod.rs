@@ -9,9 +9,10 @@ mod layout;
 mod monitor;
 
 pub use self::config::GitConfig;
+pub use self::config_files::set_sandbox_root;
 pub use self::filters::RequiredFilters;
 pub use self::hooks::{COMMIT_HOOK_NAMES, Hook};
-pub use self::inheritance::{inherit_from_template, inherit_from_tree};
+pub use self::inheritance::{TreeReader, inherit_from_template, inherit_from_tree};
 pub use self::layout::{
     find_excludes_path, find_git_directory, find_submodule_repository, has_stash,
     has_submodule_path, is_linked_git_worktree, read_optional_file, read_sparse_patterns,

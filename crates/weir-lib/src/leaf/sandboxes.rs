@@ -3,6 +3,7 @@
 //! | In the leaf's `sandboxes/` | Holds |
 //! |---|---|
 //! | `NAME.json` | The [`SandboxRecord`] |
+//! | `NAME.removed` | The same, once the tree's removal has begun |
 //! | `NAME/tree` | The daemon's view of the tree, which is an ordinary mounted one |
 //! | `NAME/git` | Its `.git` |
 //!
@@ -12,11 +13,13 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_gitdir::{ReadBudget, ReadScope};
@@ -29,8 +32,9 @@ use weir_os::threads::map_on_threads;
 use weir_sync::Identity;
 use weir_worktree::begin_sandbox_deletion;
 use weir_worktree::mount::{
-    PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_served, is_tree_attached,
-    prepare_private_view, read_device, unmount_deleted_tree, unmount_tree,
+    PUBLIC_DIRECTORY, UncoveredDirectory, detach_exports, export_tree, has_server, is_served,
+    is_server_paused, is_tree_attached, kill_server, prepare_private_view, read_device,
+    read_host_path, unmount_deleted_tree, unmount_tree,
 };
 
 use super::Leaf;
@@ -41,6 +45,8 @@ use crate::{ApiError, ApiResult, ErrorCode, LocalPath, PathContext};
 
 const SANDBOX_DIRECTORY: &str = "sandboxes";
 const RECORD_EXTENSION: &str = "json";
+/// A rename needs no space on a full disk.
+const REMOVED_RECORD_EXTENSION: &str = "removed";
 /// Closing a tree mostly waits, for its threads and the disk.
 const CLOSING_THREAD_COUNT: usize = 16;
 
@@ -65,12 +71,15 @@ pub struct SandboxedTree {
     /// The root of the daemon's view.
     pub root: PathBuf,
     home: PathBuf,
+    /// Holds every tree's `home`.
+    uncovered_directory: Arc<UncoveredDirectory>,
     shared_pack_directory: PathBuf,
     leaf: Leaf,
     read_budget: ReadBudget,
     finished_command_count: AtomicU64,
-    /// It is locked while the mounts change.
+    /// It is locked while the mounts change, which a paused server can delay for good.
     mount_state: Mutex<MountState>,
+    is_removed: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,14 +87,19 @@ enum MountState {
     Unknown,
     /// With the device of the server's mount.
     Exported((u32, u32)),
-    Removed,
 }
 
 impl SandboxedTree {
-    fn new(name: &str, record: &SandboxRecord, node: LeafHandle, host: &Leaf) -> Arc<Self> {
+    fn new(
+        name: &str,
+        record: &SandboxRecord,
+        node: LeafHandle,
+        host: &Leaf,
+    ) -> ApiResult<Arc<Self>> {
         let home = host.directory.join(SANDBOX_DIRECTORY).join(name);
         let root = home.join("tree");
-        Arc::new(Self {
+        Ok(Arc::new(Self {
+            uncovered_directory: host.sandboxes.open_uncovered_directory(host)?,
             name: name.to_owned(),
             directory: record.directory.to_path_buf(),
             owner: record.owner,
@@ -96,7 +110,8 @@ impl SandboxedTree {
             root,
             home,
             mount_state: Mutex::new(MountState::Unknown),
-        })
+            is_removed: AtomicBool::new(false),
+        }))
     }
 
     /// Confines this thread to the tree for the rest of its life.
@@ -147,9 +162,15 @@ impl SandboxedTree {
         &self.leaf.node
     }
 
+    /// Returns the directory beneath the mount at [`Self::root`], whose `.weir` needs no answer of the tree's server.
+    pub fn get_uncovered_root(&self) -> PathBuf {
+        let directory = self.uncovered_directory.get_path();
+        directory.join(&self.name).join("tree")
+    }
+
     /// Returns the directory that the sandbox sees as `.weir`.
     pub fn get_public_directory(&self) -> PathBuf {
-        self.root.join(PUBLIC_DIRECTORY)
+        self.get_uncovered_root().join(PUBLIC_DIRECTORY)
     }
 
     pub(crate) fn get_git_directory(&self) -> PathBuf {
@@ -163,24 +184,30 @@ impl SandboxedTree {
 
     /// Whether its removal has begun.
     pub(crate) fn is_removed(&self) -> bool {
-        *self.mount_state.lock() == MountState::Removed
+        self.is_removed.load(Ordering::SeqCst)
     }
 
     /// Whether [`Self::mount`] has work to do.
     pub fn needs_mounting(&self) -> bool {
         match self.mount_state.try_lock().as_deref() {
+            _ if self.is_removed() => false,
             Some(MountState::Unknown) => true,
             Some(&MountState::Exported(device)) => {
-                !has_server(&self.root) || read_device(&self.root).ok() != Some(device)
+                !self.has_server() || read_device(&self.root).ok() != Some(device)
             }
-            Some(MountState::Removed) | None => false,
+            None => false,
         }
+    }
+
+    /// Whether the tree's server is known to be running or starting.
+    pub fn has_server(&self) -> bool {
+        has_server(&self.get_uncovered_root()).unwrap_or(false)
     }
 
     /// Starts the tree's server if it has none, and mounts both views.
     pub fn mount(&self) -> ApiResult<()> {
         let mut state = self.mount_state.lock();
-        if *state == MountState::Removed {
+        if self.is_removed() {
             return Ok(());
         }
         *state = MountState::Unknown;
@@ -197,19 +224,27 @@ impl SandboxedTree {
 
     /// As [`Self::mount`], for only the daemon's view.
     pub(crate) fn mount_private_view(&self) -> ApiResult<()> {
-        match *self.mount_state.lock() {
-            MountState::Removed => {
-                let message = format!("{} has been removed", self.directory.display());
-                Err(ApiError::new(ErrorCode::Unavailable, message)
-                    .with_hint("run the command again"))
-            }
-            _ => self.start_server(),
+        if is_server_paused(&self.get_uncovered_root())? {
+            let message = format!(
+                "the server of {} does not respond",
+                self.directory.display()
+            );
+            return Err(ApiError::new(ErrorCode::Unavailable, message)
+                .with_hint("resume that process, or run `weir worktree remove --force`"));
         }
+        let _state = self.mount_state.lock();
+        if self.is_removed() {
+            let message = format!("{} has been removed", self.directory.display());
+            return Err(
+                ApiError::new(ErrorCode::Unavailable, message).with_hint("run the command again")
+            );
+        }
+        self.start_server()
     }
 
     fn start_server(&self) -> ApiResult<()> {
         // Unmounting a leaf's first tree detaches the mounts in its `.weir`.
-        if is_served(&self.root) && !is_tree_attached(&self.root) {
+        if is_served(&self.root) && !is_tree_attached(&self.root).with_path(&self.root)? {
             unmount_tree(&self.root)?;
         }
         start_mount_server(&self.root)?;
@@ -234,20 +269,20 @@ impl SandboxedTree {
         let content = serde_json::to_vec(&record).expect("a record serializes");
         let path = self.get_record_path();
         let directory = path.parent().expect("the file has a directory");
-        create_directory(directory, 0o700)
-            .and_then(|()| {
-                replace_file(&path, &path.with_extension("new"), 0o600, |file| {
-                    file.write_all(&content)
-                })
-            })
-            .and_then(|()| sync_directory(directory))
-            .with_path(&path)
+        replace_file(&path, &path.with_extension("new"), 0o600, |file| {
+            file.write_all(&content)
+        })
+        .and_then(|()| sync_directory(directory))
+        .with_path(&path)
     }
 
     /// Deletes the tree's mounts and files, and last its record. It waits for none of its commands.
     fn delete(&self) -> ApiResult<()> {
-        let state = std::mem::replace(&mut *self.mount_state.lock(), MountState::Removed);
-        let was_mounted = state != MountState::Unknown;
+        let had_removal_begun = self.is_removed.swap(true, Ordering::SeqCst);
+        if is_server_paused(&self.get_uncovered_root())? {
+            kill_server(&self.get_uncovered_root())?;
+        }
+        let was_mounted = *self.mount_state.lock() != MountState::Unknown || had_removal_begun;
         self.leaf.trees.discard_tree(&self.root);
         unmount_deleted_tree(&self.root)?;
         detach_exports(&self.directory)?;
@@ -264,6 +299,11 @@ impl SandboxedTree {
         }
         let path = self.get_record_path();
         allow_absence(fs::remove_file(&path))
+            .and_then(|_| {
+                allow_absence(fs::remove_file(
+                    path.with_extension(REMOVED_RECORD_EXTENSION),
+                ))
+            })
             .and_then(|_| sync_directory(path.parent().expect("the file has a directory")))
             .with_path(&path)
     }
@@ -299,6 +339,7 @@ pub struct SandboxedTrees {
     incomplete_trees: Mutex<Vec<Arc<SandboxedTree>>>,
     /// The identities of removed trees. Each is kept until its outbox is empty.
     retired_identities: Mutex<Vec<LeafHandle>>,
+    uncovered_directory: OnceLock<Arc<UncoveredDirectory>>,
     /// How many commits the last push found on no hub and in no outbox.
     pub(super) lost_commit_count: AtomicU64,
 }
@@ -310,37 +351,102 @@ impl SandboxedTrees {
         let identities = host.node.list_identities().into_iter();
         let mut nodes = BTreeMap::from_iter(identities.map(|node| (node.get_identity().0, node)));
         let entries = allow_absence(fs::read_dir(&directory)).with_path(&directory)?;
+        let mut damaged_records = Vec::new();
         for entry in entries.into_iter().flatten() {
             let path = entry.with_path(&directory)?.path();
+            let is_removed = path.extension() == Some(REMOVED_RECORD_EXTENSION.as_ref());
             let Some(name) = (path.file_stem().and_then(|stem| stem.to_str()))
-                .filter(|_| path.extension() == Some(RECORD_EXTENSION.as_ref()))
+                .filter(|_| is_removed || path.extension() == Some(RECORD_EXTENSION.as_ref()))
             else {
                 continue;
             };
-            let content = fs::read(&path).with_path(&path)?;
-            // Skipping the tree would delete its token, and let a `reclone` drop the files that it uses.
-            let record: SandboxRecord = serde_json::from_slice(&content).map_err(|error| {
-                let message = format!("{} is damaged: {error}", path.display());
-                ApiError::new(ErrorCode::InvalidState, message).with_hint(format!(
-                    "restore that file, or move it out of the leaf to give up only that tree: its commits \
-                     are still pushed, and its edits and `.git` stay in {}",
-                    directory.join(name).display()
-                ))
-            })?;
-            let Some(node) = nodes.remove(&record.identity) else {
-                let message = format!("{} names a token that the leaf lacks", path.display());
-                return Err(ApiError::new(ErrorCode::InvalidState, message)
-                    .with_hint("restore .weir/identities, or move that file out of the leaf"));
+            let content = match fs::read(&path) {
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Vec::new(),
+                result => result.with_path(&path)?,
             };
-            let tree = SandboxedTree::new(name, &record, node, host);
-            if record.is_complete {
-                self.trees.write().insert(tree.name.clone(), tree);
-            } else {
-                self.incomplete_trees.lock().push(tree);
+            let record = serde_json::from_slice::<SandboxRecord>(&content).ok();
+            match (record.as_ref())
+                .and_then(|record| Some((record, nodes.remove(&record.identity)?)))
+            {
+                Some((record, node)) => {
+                    let tree = SandboxedTree::new(name, record, node, host)?;
+                    self.insert_tree(tree, record.is_complete && !is_removed);
+                }
+                None => damaged_records.push((name.to_owned(), record, is_removed)),
             }
+        }
+        // A process that only reads the leaf can lose nothing by skipping a tree.
+        for (name, record, is_removed) in damaged_records
+            .into_iter()
+            .filter(|_| host.write_access.is_ok())
+        {
+            self.restore_tree(host, &name, record, is_removed)?;
         }
         self.retired_identities.lock().extend(nodes.into_values());
         Ok(())
+    }
+
+    fn insert_tree(&self, tree: Arc<SandboxedTree>, is_complete: bool) {
+        if is_complete {
+            self.trees.write().insert(tree.name.clone(), tree);
+        } else {
+            self.incomplete_trees.lock().push(tree);
+        }
+    }
+
+    /// Adds the tree `name`, whose `record` is damaged or names a lost token, with an identity that has no token. Guessing
+    /// its identity could give it another tree's token, and skipping it would let a `reclone` drop the files that it uses.
+    fn restore_tree(
+        &self,
+        host: &Leaf,
+        name: &str,
+        record: Option<SandboxRecord>,
+        is_removed: bool,
+    ) -> ApiResult<()> {
+        let uncovered_directory = self.open_uncovered_directory(host)?;
+        let root = uncovered_directory.get_path().join(name).join("tree");
+        let read_record = || {
+            let uid = root.join(PUBLIC_DIRECTORY).metadata()?.uid();
+            Ok(SandboxRecord {
+                directory: read_host_path(&root)?.into(),
+                identity: 0,
+                owner: Some(uid).filter(|&uid| uid != rustix::process::geteuid().as_raw()),
+                is_complete: true,
+            })
+        };
+        let Some(record) = allow_absence(record.map_or_else(read_record, Ok)).with_path(&root)?
+        else {
+            tracing::warn!(
+                name,
+                "ignoring the damaged record of a tree that was never mounted"
+            );
+            return Ok(());
+        };
+        let directory = record.directory.display();
+        tracing::warn!(%directory, "a tree's record or token is lost; it needs `weir worktree set-token`");
+        let tree = SandboxedTree::new(name, &record, host.node.add_identity("")?, host)?;
+        let is_complete = record.is_complete && !is_removed;
+        tree.save_record(is_complete)?;
+        if is_removed {
+            let path = tree.home.with_extension(REMOVED_RECORD_EXTENSION);
+            fs::remove_file(&path).with_path(&path)?;
+        }
+        self.insert_tree(tree, is_complete);
+        Ok(())
+    }
+
+    fn open_uncovered_directory(&self, host: &Leaf) -> ApiResult<Arc<UncoveredDirectory>> {
+        if let Some(directory) = self.uncovered_directory.get() {
+            return Ok(directory.clone());
+        }
+        let path = host.directory.join(SANDBOX_DIRECTORY);
+        let directory = (create_directory(&path, 0o700)
+            .and_then(|()| UncoveredDirectory::open(&path)))
+        .with_path(&path)?;
+        Ok(self
+            .uncovered_directory
+            .get_or_init(|| directory.into())
+            .clone())
     }
 
     /// Takes over the open trees and the mounts of `previous`, which has the same records.
@@ -348,7 +454,8 @@ impl SandboxedTrees {
         for tree in self.list() {
             if let Some(old_tree) = previous.get(&tree.name) {
                 tree.leaf.adopt_trees(&old_tree.leaf);
-                *tree.mount_state.lock() = *old_tree.mount_state.lock();
+                let state = old_tree.mount_state.try_lock();
+                *tree.mount_state.lock() = state.map_or(MountState::Unknown, |state| *state);
             }
         }
     }
@@ -396,7 +503,8 @@ impl SandboxedTrees {
                 is_complete: false,
             };
             let name = format!("{:016x}", rand::random::<u64>());
-            let tree = SandboxedTree::new(&name, &record, node, host);
+            let tree = SandboxedTree::new(&name, &record, node.clone(), host)
+                .inspect_err(|_| self.retire_identity(node))?;
             let result = tree.save_record(false).and_then(|()| {
                 let output = populate(&tree)?;
                 tree.mount()?;
@@ -431,13 +539,14 @@ impl SandboxedTrees {
 
     /// Deletes `tree`. Its unacknowledged writes stay in its outbox.
     pub(crate) fn remove(&self, tree: Arc<SandboxedTree>) -> ApiResult<()> {
-        let mut state = tree.mount_state.lock();
-        if *state == MountState::Removed {
+        if tree.is_removed.swap(true, Ordering::SeqCst) {
             return Ok(());
         }
-        tree.save_record(false)?;
-        *state = MountState::Removed;
-        drop(state);
+        let path = tree.get_record_path();
+        fs::rename(&path, path.with_extension(REMOVED_RECORD_EXTENSION))
+            .and_then(|()| sync_directory(path.parent().expect("the file has a directory")))
+            .inspect_err(|_| tree.is_removed.store(false, Ordering::SeqCst))
+            .with_path(&path)?;
         self.trees.write().remove(&tree.name);
         self.delete_tree(tree)
     }

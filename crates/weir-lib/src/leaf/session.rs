@@ -92,13 +92,18 @@ impl<'a> Session<'a> {
         operation: impl FnOnce(&WorkingTree, weir_worktree::TreeContext<'_>) -> weir_worktree::Result<T>,
     ) -> ApiResult<T> {
         let foreign_mounts = context.get_caller().check_tree_access(self.tree_root)?;
-        let foreign_paths: Vec<_> = foreign_mounts
-            .iter()
-            .map(|path| path.as_os_str().as_bytes().to_vec())
-            .collect();
+        let read_only_mounts = context.get_caller().list_read_only_paths(self.tree_root);
+        let [foreign_paths, read_only_paths] = [foreign_mounts, read_only_mounts].map(|paths| {
+            Vec::from_iter(
+                paths
+                    .iter()
+                    .map(|path| path.as_os_str().as_bytes().to_vec()),
+            )
+        });
         self.run_on_tree(context, progress_label, access, |tree, tree_context| {
             let tree_context = weir_worktree::TreeContext {
                 foreign_paths: &foreign_paths,
+                read_only_paths: &read_only_paths,
                 ..tree_context
             };
             Ok(operation(tree, tree_context)?)

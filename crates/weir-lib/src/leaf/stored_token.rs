@@ -1,18 +1,22 @@
-//! Keeps a leaf's token where archivers, packagers and searches do not look: in a directory called `.git`
-//! (journal/design/token-location.md).
+//! Keeps a leaf's token where archivers, packagers and searches do not look: in the root's `.git`, or else in an
+//! extended attribute (journal/design/token-location.md).
 
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use weir_node::{
-    ClientConfig, LEAF_CONFIG_FILE, LeafHandle, remove_configured_token, write_private_file,
+    ClientConfig, LEAF_CONFIG_FILE, LeafHandle, hide_secret_file, read_secret_file,
+    remove_configured_token, write_private_file, write_secret_file,
 };
 use weir_os::files::{allow_absence, create_directory, sync_directory};
-use weir_worktree::mount::is_mounted_tree;
+use weir_worktree::TreeRegistry;
+use weir_worktree::mount::{is_mounted_tree, send_leaf_token};
 
-use crate::{ApiResult, PathContext};
+use crate::{ApiResult, Context, Leaf, PathContext, SandboxedTree};
 
 /// Relative to the root of the tree that `clone` created.
 const GIT_TOKEN_FILE: &str = ".git/weir/token";
@@ -70,12 +74,12 @@ impl StoredToken {
             stored.get_git_path(),
         ] {
             if stored.secret.is_none() {
-                let text = match fs::read_to_string(&path) {
+                let text = match read_secret_file(&path) {
                     // A sandbox may deny `.git`. Queries need no token, and `WEIR_TOKEN` may supply it.
                     Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
                     result => allow_absence(result).with_path(&path)?,
                 };
-                stored.secret = text.map(|text| text.trim().to_owned());
+                stored.secret = text.filter(|text| !text.is_empty());
             }
         }
         Ok(stored)
@@ -87,11 +91,13 @@ impl StoredToken {
             return Ok(());
         };
         let path = self.choose_path()?;
-        if fs::read_to_string(&path).ok().as_deref().map(str::trim) != Some(secret) {
+        if read_secret_file(&path).ok().as_ref() != Some(secret) {
             write_token(&path, secret, &self.leaf_directory)?;
         }
         let fallback_path = self.leaf_directory.join(FALLBACK_TOKEN_FILE);
-        if path != fallback_path && fallback_path.exists() {
+        if path == fallback_path {
+            hide_secret_file(&path);
+        } else if fallback_path.exists() {
             let directory = fallback_path
                 .ancestors()
                 .nth(2)
@@ -131,11 +137,52 @@ impl StoredToken {
     }
 }
 
+impl Leaf {
+    /// Tells each mounted tree's server the `WEIR_TOKEN` of `context`, which is the daemon's. A server starts the next
+    /// daemon if this one is killed, and the token of its own environment may have been revoked by then.
+    pub fn announce_token(&self, context: &Context) {
+        /// How long the daemon's start waits for that. A paused server keeps only its own thread waiting.
+        const TIMEOUT: Duration = Duration::from_secs(1);
+        if !self.trees.has_mounted_trees() {
+            return;
+        }
+        let (sender, receiver) = mpsc::channel::<()>();
+        // The tree keeps its uncovered root valid.
+        let announce = |root: PathBuf, tree: Option<Arc<SandboxedTree>>| {
+            let (token, sender) = (context.environment.token.clone(), sender.clone());
+            let send = move || {
+                if let Err(error) = send_leaf_token(&root, token.as_deref()) {
+                    tracing::warn!(%error, "cannot send the leaf's token to a tree's server");
+                }
+                drop((sender, tree));
+            };
+            let _ = std::thread::Builder::new().spawn(send);
+        };
+        for tree in self.sandboxes.list() {
+            announce(tree.get_uncovered_root(), Some(tree));
+        }
+        let entries = TreeRegistry::new(&self.directory).list_entries();
+        for root in entries
+            .unwrap_or_default()
+            .into_iter()
+            .chain([self.directory.with_file_name("")])
+        {
+            announce(root, None);
+        }
+        drop(sender);
+        let _ = receiver.recv_timeout(TIMEOUT);
+    }
+}
+
 /// Root gives the file to the owner of `leaf_directory`, whose commands could not read it otherwise.
 fn write_token(path: &Path, token: &str, leaf_directory: &Path) -> ApiResult<()> {
     let directory = path.parent().expect("the file has a directory");
     create_directory(directory, 0o700).with_path(directory)?;
-    write_private_file(path, format!("{token}\n").as_bytes())?;
+    if path.ends_with(FALLBACK_TOKEN_FILE) {
+        write_secret_file(path, token)?;
+    } else {
+        write_private_file(path, format!("{token}\n").as_bytes())?;
+    }
     let metadata = leaf_directory.metadata().with_path(leaf_directory)?;
     if rustix::process::geteuid().is_root() && metadata.uid() != 0 {
         for path in path.ancestors().take(3) {

@@ -103,6 +103,11 @@ impl TreeCache {
         }
     }
 
+    /// Whether the leaf has ever had a mounted tree.
+    pub fn has_mounted_trees(&self) -> bool {
+        self.content_service.lock().is_some()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.entries.lock().is_empty()
     }

@@ -23,6 +23,7 @@ const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 const REFUSED_TOKEN_HINT: &str =
     "the host gave this tree its token; its commits and edits stay on this machine";
+const REFUSED_LEAF_TOKEN_HINT: &str = "the hubs refuse the leaf's token, which fetches for every tree; the host must replace it, and restart the daemon";
 
 /// What a landing does while the hubs have no majority.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -402,7 +403,11 @@ impl Leaf {
     /// A daemon keeps the token that it started with, which the configuration may have replaced since.
     fn describe_refusal(&self, error: ApiError, context: &Context) -> ApiError {
         if self.is_sandboxed() && error.code == ErrorCode::Unauthenticated {
-            return error.with_hint(REFUSED_TOKEN_HINT);
+            let status = self.node.get_identity_status();
+            return error.with_hint(match status.and_then(|status| status.refusal) {
+                Some(_) => REFUSED_TOKEN_HINT,
+                None => REFUSED_LEAF_TOKEN_HINT,
+            });
         }
         let config_path = self.directory.join(LEAF_CONFIG_FILE);
         let token = self.node.get_config().token;

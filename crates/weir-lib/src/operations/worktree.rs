@@ -9,9 +9,11 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use weir_format::Id;
 use weir_gitdir::GitDirectory;
+use weir_gitdir::settings::TreeReader;
 use weir_os::files::allow_absence;
 use weir_worktree::mount::{
-    check_mounting_is_permitted, create_mounted_tree, find_dead_mount, is_git_directory_absent,
+    UncoveredDirectory, check_mounting_is_permitted, create_mounted_tree, find_dead_mount,
+    is_git_directory_absent, is_server_paused, kill_server,
 };
 use weir_worktree::{NestedContent, TreeRegistry, WorkingTree, is_partly_removed};
 
@@ -258,7 +260,11 @@ fn add_worktree(
         populate_worktree(&directory, request, id, leaf, context).and_then(|file_count| {
             if !request.no_git {
                 create_git_directory(&Session::new(leaf, &root), context)?;
-                weir_gitdir::settings::inherit_from_tree(session.tree_root, &root)?;
+                weir_gitdir::settings::inherit_from_tree(
+                    session.tree_root,
+                    &root,
+                    TreeReader::Host,
+                )?;
             }
             Ok(file_count)
         });
@@ -339,7 +345,8 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<WorktreeList> {
     }
     for tree in leaf.sandboxes.list() {
         // The journal is out of the sandbox's reach, so it cannot delay this.
-        let state = WorkingTree::read_stored_state(&tree.root).ok().flatten();
+        let root = tree.get_uncovered_root();
+        let state = WorkingTree::read_stored_state(&root).ok().flatten();
         let status = tree.get_node().get_identity_status().unwrap_or_default();
         worktrees.push(WorktreeRecord {
             directory: tree.directory.clone().into(),
@@ -360,6 +367,9 @@ fn remove_worktree(
 ) -> ApiResult<RemoveWorktreeResult> {
     if let Some(tree) = sandboxed::find_tree(directory, leaf) {
         return sandboxed::remove_tree(tree, force, leaf, context);
+    }
+    if force {
+        kill_paused_server(directory, leaf, context)?;
     }
     replace_dead_mount(directory, leaf)?;
     let root = allow_absence(directory.canonicalize())
@@ -393,7 +403,12 @@ fn remove_worktree(
         // A tree that is not mounted shows no nested content.
         leaf.trees.open_tree(&root)?;
     }
-    check_nested_content(&root, &registry, may_discard)?;
+    check_nested_content(
+        &root,
+        NestedContent::find(&root)?,
+        |inner| Ok(registry.is_linked(inner)?),
+        may_discard,
+    )?;
     if !may_discard {
         require_no_lost_work(&session, context)?;
     }
@@ -403,6 +418,23 @@ fn remove_worktree(
         directory: root.clone().into(),
         unpushed: Vec::new(),
     })
+}
+
+/// Kills the server of the leaf's mounted tree at `directory` if it does not answer, since each use of the tree would wait.
+fn kill_paused_server(directory: &Path, leaf: &Leaf, context: &Context) -> ApiResult<()> {
+    if let Some(root) = sandboxed::resolve_mount_point(directory)
+        && leaf.directory.parent() != Some(&root)
+        && let (Some(parent), Some(name)) = (root.parent(), root.file_name())
+        && TreeRegistry::new(&leaf.directory).has_entry(&root)
+    {
+        let view = UncoveredDirectory::open(parent).with_path(parent)?;
+        let uncovered_root = view.get_path().join(name);
+        if is_server_paused(&uncovered_root)? {
+            sandboxed::check_leaf_access(leaf, context)?;
+            kill_server(&uncovered_root)?;
+        }
+    }
+    Ok(())
 }
 
 /// Fails if deleting the session's tree would lose an edit or a commit.
@@ -431,13 +463,13 @@ fn require_no_unlanded_commits(session: &Session, context: &Context) -> ApiResul
         .with_detail("id", id))
 }
 
-/// Fails if deleting `root` would delete, or might delete, what does not belong to that tree.
+/// Fails if deleting `root`, which has `content`, would or might delete what does not belong to that tree.
 fn check_nested_content(
     root: &Path,
-    registry: &TreeRegistry<'_>,
+    content: NestedContent,
+    is_tree_of_leaf: impl Fn(&Path) -> ApiResult<bool>,
     may_discard: bool,
 ) -> ApiResult<()> {
-    let content = NestedContent::find(root)?;
     let refuse = |description: String, hint: &str| {
         let message = format!("{} contains {description}", root.display());
         Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(hint))
@@ -449,7 +481,7 @@ fn check_nested_content(
         );
     }
     for inner in &content.tree_roots {
-        if registry.is_linked(inner)? {
+        if is_tree_of_leaf(inner)? {
             return refuse(
                 format!("the working tree {}", inner.display()),
                 "remove that one first",

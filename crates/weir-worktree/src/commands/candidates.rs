@@ -15,7 +15,8 @@ use crate::disk::list_subtree;
 use crate::git::{find_git_directory, read_submodule_declarations};
 use crate::open_tree::OpenTree;
 use crate::scan::{
-    Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, list_masked_paths,
+    Candidate, Exception, IgnoredMoves, Scanner, Scope, find_ignored_moves, is_ignore_file_name,
+    list_masked_paths,
 };
 use crate::{Result, TreeContext, WarningKind};
 
@@ -31,11 +32,14 @@ pub(crate) fn find_candidates(
             validate_path(path)?;
         }
     }
-    for path in context.foreign_paths {
-        if !is_excluded(tree, context, path)? {
-            context.check_is_shared(path)?;
-        }
-    }
+    // The command only reads files, so a read-only view of them is as good as any.
+    let mut hidden_paths = context.foreign_paths.to_vec();
+    hidden_paths.retain(|path| !context.read_only_paths.contains(path));
+    let context = TreeContext {
+        foreign_paths: &hidden_paths,
+        ..context
+    };
+    let untracked_masks = list_untracked_masks(tree, context, [scope, allowed])?;
     tree.load_global_excludes(context)?;
     let (scanner, detector) = tree.create_scanner();
     let result = if scope.is_all() {
@@ -44,9 +48,14 @@ pub(crate) fn find_candidates(
         detector.scan_scope(scanner, scope)?
     };
     for path in &result.unreadable_paths {
-        context.warn(WarningKind::Unreadable, path);
+        if !untracked_masks.contains(path) {
+            context.warn(WarningKind::Unreadable, path);
+        }
     }
     let mut candidates = result.candidates;
+    if !hidden_paths.is_empty() {
+        candidates.retain(|candidate| !untracked_masks.contains(&candidate.path));
+    }
     remove_hidden_files(tree, context, &mut candidates, allowed)?;
     let forced_files = list_forced_files(tree, context, scope)?;
     let (scanner, _) = tree.create_scanner();
@@ -96,6 +105,34 @@ pub(crate) fn find_candidates(
         }
     }
     Ok(candidates)
+}
+
+/// Returns the foreign paths that are neither tracked nor ignored, whose files a command leaves out. Fails if another is
+/// not excluded, if one decides what is ignored, or if one of `named_scopes` names a path in it.
+fn list_untracked_masks(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    named_scopes: [&Scope; 2],
+) -> Result<Scope> {
+    let mut masks = Scope::default();
+    for path in context.foreign_paths {
+        if is_excluded(tree, context, path)? {
+            continue;
+        }
+        let mask = Scope::from_iter([path.clone()]);
+        if path.is_empty()
+            || tree.cache.index().is_tracked(path)
+            || is_ignore_file_name(split_path(path).1)
+            || !list_written_files(tree, &mask)?.is_empty()
+            || (named_scopes.iter())
+                .any(|scope| scope.iterate_paths().any(|named| mask.contains(named)))
+        {
+            context.check_is_shared(path)?;
+        }
+        context.warn(WarningKind::Masked, path);
+        masks.insert(path);
+    }
+    Ok(masks)
 }
 
 /// Returns whether no command reads or writes at or below `path`, unless a manifest or the user names it.
@@ -279,8 +316,9 @@ fn apply_exceptions(
                 used_paths.insert(path.clone());
             }
         }
-        tree.exceptions
-            .retain_paths(|path| used_paths.contains(path))?;
+        tree.exceptions.retain_paths(|path| {
+            used_paths.contains(path) || context.check_is_shared(path).is_err()
+        })?;
     }
     Ok(())
 }

@@ -20,7 +20,10 @@ use crate::Result;
 use crate::disk::Disk;
 use crate::error::IoContext;
 use crate::index::Index;
-use crate::scan::{Backlog, Candidate, ChangeDetector, ChangeLog, ScanResult, Scanner, Scope};
+use crate::scan::{
+    Backlog, Candidate, ChangeDetector, ChangeLog, ScanResult, Scanner, Scope,
+    get_max_listing_bytes,
+};
 
 pub(super) struct ServerConnection {
     channel: Mutex<Channel>,
@@ -59,10 +62,16 @@ impl ServerConnection {
     }
 
     pub(super) fn send_request<T: DeserializeOwned>(&self, request: &ControlRequest) -> Result<T> {
+        let max_bytes = match request {
+            ControlRequest::ListFiles { .. } | ControlRequest::ListNestedTrees => {
+                get_max_listing_bytes()
+            }
+            _ => u64::MAX,
+        };
         let mut channel = self.channel.lock();
         let reply: ControlReply<T> = channel
             .send_message(request)
-            .and_then(|()| channel.receive_message())
+            .and_then(|()| channel.receive_limited_message(max_bytes))
             .and_then(|reply: ControlReply<T>| match reply {
                 Err(code) if code == STORES_LOST.raw_os_error() => Err(io::Error::other(
                     "it could not write a mapped file to the disk; `weir status` names the file",
@@ -70,7 +79,10 @@ impl ServerConnection {
                 reply => Ok(reply),
             })
             .inspect_err(|_| drop(channel.stream().shutdown(std::net::Shutdown::Both)))
-            .map_err(crate::Error::MountDisconnected)?;
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::FileTooLarge => crate::Error::TooManyPaths,
+                _ => crate::Error::MountDisconnected(error),
+            })?;
         reply
             .map_err(io::Error::from_raw_os_error)
             .in_operation("update", MOUNT_DIRECTORY.as_bytes())

@@ -6,14 +6,14 @@
 //! | `.weir` | The tree's state | Only [`PUBLIC_DIRECTORY`], read-only |
 //! | `.git` | A directory beside the root | The same |
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use libc::{MOUNT_ATTR_NODEV, MOUNT_ATTR_NOSUID, MOUNT_ATTR_NOSYMFOLLOW, MOUNT_ATTR_RDONLY};
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{Access, AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{
     MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount,
@@ -22,8 +22,9 @@ use rustix::mount::{
 use weir_os::files::allow_absence;
 use weir_os::mount_table::MountTable;
 
+use super::find_dead_mount;
 use super::server::{check_has_no_files, is_attached, open_path};
-use super::{MOUNT_DIRECTORY, find_dead_mount};
+use super::supervision::is_server_absent;
 use crate::Result;
 use crate::disk::is_mount_point;
 use crate::error::IoContext;
@@ -35,7 +36,12 @@ const HOST_PATH_LINK: &str = ".weir/host-path";
 
 /// Returns where the host's processes see the tree that the daemon has at `root`.
 pub(crate) fn find_host_path(root: &Path) -> PathBuf {
-    fs::read_link(root.join(HOST_PATH_LINK)).unwrap_or_else(|_| root.to_owned())
+    read_host_path(root).unwrap_or_else(|_| root.to_owned())
+}
+
+/// Returns where the host's processes see the sandboxed tree at `root`, once that has been mounted.
+pub fn read_host_path(root: &Path) -> io::Result<PathBuf> {
+    fs::read_link(root.join(HOST_PATH_LINK))
 }
 
 /// Returns whether `root` is the daemon's view of a sandboxed tree.
@@ -43,15 +49,33 @@ pub fn is_sandboxed_tree(root: &Path) -> bool {
     root.join(PUBLIC_DIRECTORY).is_dir()
 }
 
-/// Returns whether a server of the tree at `root` is running or starting.
-pub fn has_server(root: &Path) -> bool {
-    File::open(root.join(MOUNT_DIRECTORY))
-        .is_ok_and(|directory| directory.try_lock_shared().is_err())
+/// Returns whether this mount namespace has a running server's mounts at `root`.
+pub fn is_tree_attached(root: &Path) -> io::Result<bool> {
+    match is_attached(root) {
+        Err(error) if is_server_absent(&error) => Ok(false),
+        result => result,
+    }
 }
 
-/// Returns whether this mount namespace has the server's mounts at `root`.
-pub fn is_tree_attached(root: &Path) -> bool {
-    is_attached(root).unwrap_or(false)
+/// Returns whether `directory` is in a sandboxed tree, and this process could write the leaf's state of that tree, as no
+/// sandbox can. It must then run no program that the tree names.
+pub fn is_outside_sandbox(directory: &Path) -> Result<bool> {
+    let find_private_view =
+        || {
+            let (major, minor) = read_device(directory)?;
+            let text = fs::read("/proc/thread-self/mountinfo")?;
+            let table = MountTable::parse(&text).ok_or(io::ErrorKind::InvalidData)?;
+            let device = format!("{major}:{minor}");
+            let mut roots = table.iterate_roots_of(device.as_bytes());
+            io::Result::Ok(roots.any(|root| {
+                rustix::fs::access(root.join(PUBLIC_DIRECTORY), Access::WRITE_OK).is_ok()
+            }))
+        };
+    match find_private_view() {
+        // A sandbox may have no /proc.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.at_path("list the mounts of", directory),
+    }
 }
 
 /// Completes the daemon's view of the mounted tree at `root`, with `git_directory` as its `.git` if that exists.
@@ -85,12 +109,15 @@ pub fn prepare_private_view(root: &Path, git_directory: &Path, directory: &Path)
 pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
     let read_device = |path| read_device(path).at_path("mount the tree at", directory);
     let is_exported = read_device(directory)? == read_device(root)?;
-    if !is_exported && find_dead_mount(directory).is_none() && !is_tree_attached(directory) {
+    if !is_exported
+        && find_dead_mount(directory).is_none()
+        && !is_tree_attached(directory).at_path("mount the tree at", directory)?
+    {
         check_has_no_files(directory)?;
     }
     let export = || {
         if !is_exported {
-            if is_tree_attached(directory) {
+            if is_tree_attached(directory)? {
                 return Err(io::Error::other("another tree is mounted there"));
             }
             bind_directory(root, directory, 0)?;

@@ -41,7 +41,12 @@ impl TreeKind for MountedFiles {
         let files = self
             .connection
             .list_untracked_stored_files(tree.cache.index())?;
-        Ok(files.into_iter().map(|(_, file)| file.content).collect())
+        let mut contents = Vec::from_iter(files.into_iter().map(|(_, file)| file.content));
+        if self.connection.version >= 2 {
+            let request = ControlRequest::ListUnlistedContents;
+            contents.extend(self.connection.send_request::<Vec<Reference>>(&request)?);
+        }
+        Ok(contents)
     }
 
     fn remove_lost_files(

@@ -19,6 +19,7 @@ mod objects;
 mod protocol;
 mod server;
 mod stats;
+mod supervision;
 mod worker;
 
 use std::ffi::OsStr;
@@ -33,8 +34,8 @@ pub use self::content::ContentService;
 pub use self::covered::UncoveredView;
 pub(crate) use self::export::find_host_path;
 pub use self::export::{
-    PUBLIC_DIRECTORY, detach_exports, export_tree, has_server, is_exported_mount,
-    is_sandboxed_tree, is_tree_attached, prepare_private_view, read_device,
+    PUBLIC_DIRECTORY, detach_exports, export_tree, is_exported_mount, is_outside_sandbox,
+    is_sandboxed_tree, is_tree_attached, prepare_private_view, read_device, read_host_path,
 };
 pub(crate) use self::files::MountedFiles;
 pub(crate) use self::git_mount::has_own_git_mount;
@@ -47,6 +48,10 @@ pub use self::server::{
     MountServer, check_mounting_is_permitted, find_dead_mount, find_replaced_directory,
 };
 pub use self::stats::MountedStat;
+use self::supervision::is_server_absent;
+pub use self::supervision::{
+    UncoveredDirectory, get_leaf_token, has_server, is_server_paused, kill_server, send_leaf_token,
+};
 use crate::Result;
 use crate::error::IoContext;
 
@@ -95,12 +100,12 @@ pub(crate) fn is_own_bind_mount(root: &Path, path: &Path) -> Result<bool> {
 
 /// Returns the roots of the trees below `root`, if a server that can list them has mounted it here.
 pub(crate) fn list_nested_trees(root: &Path) -> Result<Option<Vec<PathBuf>>> {
-    let connection = ServerConnection::open_with_version(root).ok();
-    let Some(connection) =
-        connection.filter(|connection| connection.version > 0 && is_tree_attached(root))
-    else {
+    let Some(connection) = connect_if_served(root)? else {
         return Ok(None);
     };
+    if connection.version == 0 || !is_tree_attached(root).at_path("stat", root)? {
+        return Ok(None);
+    }
     let paths: Vec<Bytes> = connection.send_request(&ControlRequest::ListNestedTrees)?;
     Ok(Some(
         paths
@@ -120,8 +125,16 @@ pub fn unmount_deleted_tree(root: &Path) -> Result<()> {
     stop_server(root, ControlRequest::Discard)
 }
 
+/// Returns `None` only if the tree has no server, and not after an error such as the limit of descriptors.
+fn connect_if_served(root: &Path) -> Result<Option<ServerConnection>> {
+    match ServerConnection::open_with_version(root) {
+        Err(error) if is_server_absent(&error) => Ok(None),
+        result => result.map(Some).at_path("connect to the server of", root),
+    }
+}
+
 fn stop_server(root: &Path, request: ControlRequest) -> Result<()> {
-    if let Ok(connection) = ServerConnection::open_with_version(root) {
+    if let Some(connection) = connect_if_served(root)? {
         let directory = File::open(root.join(MOUNT_DIRECTORY)).at_path("unmount", root)?;
         connection.send_request::<()>(&match connection.version {
             0 => ControlRequest::Unmount,

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id, Mode, Reference};
 
 /// A server of 0.5.0 has version 0, and closes the connection at a request of a later one.
-pub(super) const PROTOCOL_VERSION: u32 = 1;
+pub(super) const PROTOCOL_VERSION: u32 = 2;
 /// The answer to [`ControlRequest::ListFiles`] after a failed writeback. The server has written a report, which a tree
 /// reads when it connects again.
 pub(super) const STORES_LOST: rustix::io::Errno = rustix::io::Errno::REMOTEIO;
@@ -67,6 +67,11 @@ pub(super) enum ControlRequest {
     ListNestedTrees,
     /// As `Unmount`, for a tree that is deleted. The server lets the kernel free its caches only afterwards.
     Discard,
+    /// Is answered with the contents of the stored files that no [`Listing`] has: those that are open and have no name, and
+    /// those in a nested `.git` or `.weir`. This and the requests below need version 2.
+    ListUnlistedContents,
+    /// Gives the `WEIR_TOKEN` of the running daemon, for the next one that the server starts.
+    SetLeafToken(Option<String>),
 }
 
 /// The state, inode number, size and attributes of a stored file.
@@ -219,9 +224,20 @@ impl Channel {
     }
 
     pub(super) fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.receive_limited_message(u64::MAX)
+    }
+
+    /// Fails with `FileTooLarge`, and leaves the message unread, if it has more than `max_bytes`.
+    pub(super) fn receive_limited_message<T: DeserializeOwned>(
+        &mut self,
+        max_bytes: u64,
+    ) -> io::Result<T> {
         let mut length = [0; 8];
         self.0.read_exact(&mut length)?;
         let length = u64::from_le_bytes(length);
+        if length > max_bytes {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
         let mut body = Vec::with_capacity(length.min(READ_BUFFER_BYTES as u64) as usize);
         (&mut self.0).take(length).read_to_end(&mut body)?;
         postcard::from_bytes(&body).map_err(io::Error::other)

@@ -6,6 +6,7 @@ use rustix::fs::FileType;
 use weir_format::Mode;
 use weir_format::path::{is_reserved, split_path, to_path, to_prefix};
 
+use super::budget::ScanBudget;
 use super::ignore::IgnoreMatcher;
 use super::watcher::{UnwatchedFile, UnwatchedFiles};
 use super::{Candidate, IgnoredEntry, Purpose, ScanResult, Scanner};
@@ -22,6 +23,7 @@ pub(super) struct DirectoryScan<'a, 'root> {
     tracked: Option<&'a Directory>,
     ignore: &'a mut IgnoreMatcher<'root>,
     purpose: Purpose<'a>,
+    budget: &'a ScanBudget,
     /// That of the tracked files, once one has been examined.
     file_system: Option<FileSystem>,
     unwatched_files: UnwatchedFiles,
@@ -34,6 +36,7 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
         prefix: &'a [u8],
         ignore: &'a mut IgnoreMatcher<'root>,
         purpose: Purpose<'a>,
+        budget: &'a ScanBudget,
     ) -> Self {
         Self {
             disk: scanner.disk,
@@ -42,6 +45,7 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
             tracked: scanner.index.get_directory(prefix),
             ignore,
             purpose,
+            budget,
             file_system: None,
             unwatched_files: UnwatchedFiles::new(),
             result: ScanResult::default(),
@@ -208,6 +212,7 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
         if stat.get_mode().is_some()
             && (file_type != FileType::Unknown || !self.check_is_ignored(&path, false)?)
         {
+            self.budget.charge_path(&path)?;
             self.result
                 .candidates
                 .push(Candidate::new(path, Some(stat)));
@@ -226,6 +231,7 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
             }
         };
         if is_needed {
+            self.budget.charge_path(&prefix)?;
             self.result.subdirectory_prefixes.push(prefix);
         }
         Ok(())
@@ -240,6 +246,7 @@ impl<'a, 'root> DirectoryScan<'a, 'root> {
     fn check_is_ignored(&mut self, path: &[u8], is_directory: bool) -> Result<bool> {
         let is_ignored = self.ignore.is_ignored(path, is_directory)?;
         if is_ignored && let Purpose::ListIgnoredEntries = self.purpose {
+            self.budget.charge_path(path)?;
             self.result.ignored_entries.push(IgnoredEntry {
                 path: path.to_vec(),
                 is_directory,

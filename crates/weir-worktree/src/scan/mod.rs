@@ -4,6 +4,7 @@
 //! [`Scope`]. The scan runs in waves: the first takes every tracked directory from the index, and each later one the
 //! untracked directories that the previous one found.
 
+mod budget;
 mod change_log;
 mod detector;
 mod directory;
@@ -24,6 +25,8 @@ use weir_format::FileState;
 use weir_format::path::{split_path, to_path, to_prefix};
 use weir_os::threads::map_parallel;
 
+use self::budget::ScanBudget;
+pub(crate) use self::budget::get_max_listing_bytes;
 pub(crate) use self::change_log::{ChangeLog, LogPosition};
 pub(crate) use self::detector::{Backlog, ChangeDetector, create_change_detector};
 use self::directory::DirectoryScan;
@@ -142,9 +145,10 @@ impl<'root> Scanner<'root> {
     fn run_scan(&self, scope: &Scope, purpose: Purpose<'_>) -> Result<ScanResult> {
         let mut result = ScanResult::default();
         let mut state = self.create_thread_state();
+        let budget = ScanBudget::new();
         let mut prefixes = self.run_wave(
             &self.plan_first_wave(scope),
-            purpose,
+            (purpose, &budget),
             &mut state,
             &mut result,
         )?;
@@ -156,8 +160,9 @@ impl<'root> Scanner<'root> {
                     names: None,
                 })
                 .collect();
-            prefixes = self.run_wave(&tasks, purpose, &mut state, &mut result)?;
+            prefixes = self.run_wave(&tasks, (purpose, &budget), &mut state, &mut result)?;
         }
+        budget.finish()?;
         result
             .candidates
             .sort_unstable_by(|left, right| left.path.cmp(&right.path));
@@ -209,7 +214,7 @@ impl<'root> Scanner<'root> {
     fn run_wave(
         &self,
         tasks: &[Task<'_>],
-        purpose: Purpose<'_>,
+        (purpose, budget): (Purpose<'_>, &ScanBudget),
         state: &mut ThreadState<'root>,
         result: &mut ScanResult,
     ) -> Result<Vec<Vec<u8>>> {
@@ -220,7 +225,7 @@ impl<'root> Scanner<'root> {
         };
         let run_task = |(cursor, ignore): &mut ThreadState<'root>, task: &Task<'_>| {
             self.check_interruption()?;
-            let mut scan = DirectoryScan::new(self, task.prefix, ignore, purpose);
+            let mut scan = DirectoryScan::new(self, task.prefix, ignore, purpose, budget);
             let outcome = match &task.names {
                 Some(names) => scan.examine_names(cursor, names),
                 None => scan.examine_all(cursor),

@@ -6,12 +6,13 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::Pid;
 use weir_fsmonitor::read_mounts;
 use weir_lib::location::FileIdentity;
@@ -37,7 +38,34 @@ pub(crate) struct AccessChecker {
     /// `None` if the client has the daemon's mount namespace and root directory.
     mount_tables: Option<MountTables>,
     /// The foreign mounts of each tree that has passed the check.
-    checked_trees: Mutex<HashMap<PathBuf, Vec<PathBuf>>>,
+    checked_trees: Mutex<HashMap<PathBuf, ForeignMounts>>,
+}
+
+/// The mount points in a tree, relative to it, that keep the client from doing there what the daemon could.
+pub(crate) struct ForeignMounts {
+    pub paths: Vec<PathBuf>,
+    /// Those of them that lead to the daemon's files.
+    read_only_paths: Vec<PathBuf>,
+}
+
+impl ForeignMounts {
+    /// `list_paths` returns the mounts that hide files and, if its argument is true, the read-only ones.
+    pub(crate) fn list(needs_write: bool, list_paths: impl Fn(bool) -> Vec<PathBuf>) -> Self {
+        let (paths, mut read_only_paths) = (list_paths(needs_write), Vec::new());
+        if needs_write && !paths.is_empty() {
+            let hidden_paths = list_paths(false);
+            read_only_paths.extend(
+                paths
+                    .iter()
+                    .filter(|path| !hidden_paths.contains(path))
+                    .cloned(),
+            );
+        }
+        Self {
+            paths,
+            read_only_paths,
+        }
+    }
 }
 
 struct MountTables {
@@ -65,17 +93,17 @@ impl AccessChecker {
         })
     }
 
-    /// Returns the checks for a client of the sandboxed tree at `root`, from which mounts hide `masked_paths`.
+    /// Returns the checks for a client of the sandboxed tree at `root`, which has `foreign_mounts`.
     pub(crate) fn for_sandbox(
         connection: Arc<Connection>,
         root: &Path,
-        masked_paths: Vec<PathBuf>,
+        foreign_mounts: ForeignMounts,
     ) -> Self {
         AccessChecker {
             connection,
             needs_write: true,
             mount_tables: None,
-            checked_trees: Mutex::new(HashMap::from([(root.to_owned(), masked_paths)])),
+            checked_trees: Mutex::new(HashMap::from([(root.to_owned(), foreign_mounts)])),
         }
     }
 
@@ -95,7 +123,7 @@ impl AccessChecker {
     pub(crate) fn check_tree(&self, root: &Path) -> ApiResult<Vec<PathBuf>> {
         let mut checked_trees = self.checked_trees.lock();
         if let Some(foreign_mounts) = checked_trees.get(root) {
-            return Ok(foreign_mounts.clone());
+            return Ok(foreign_mounts.paths.clone());
         }
         self.check_view(root)?;
         let metadata_directory = root.join(LEAF_DIRECTORY);
@@ -111,16 +139,22 @@ impl AccessChecker {
                 return Err(build_view_error(root));
             }
         }
-        let foreign_mounts = match &self.mount_tables {
-            Some(tables) => {
-                tables
-                    .daemon
-                    .list_foreign_mounts(&tables.client, root, self.needs_write)
-            }
-            None => Vec::new(),
-        };
-        checked_trees.insert(root.to_owned(), foreign_mounts.clone());
-        Ok(foreign_mounts)
+        let foreign_mounts =
+            ForeignMounts::list(self.needs_write, |needs_write| match &self.mount_tables {
+                Some(tables) => {
+                    (tables.daemon).list_foreign_mounts(&tables.client, root, needs_write)
+                }
+                None => Vec::new(),
+            });
+        let paths = foreign_mounts.paths.clone();
+        checked_trees.insert(root.to_owned(), foreign_mounts);
+        Ok(paths)
+    }
+
+    /// Implements [`weir_lib::Caller::list_read_only_paths`].
+    pub(crate) fn list_read_only_paths(&self, root: &Path) -> Vec<PathBuf> {
+        let checked_trees = self.checked_trees.lock();
+        (checked_trees.get(root)).map_or(Vec::new(), |mounts| mounts.read_only_paths.clone())
     }
 
     /// Implements [`weir_lib::Caller::check_new_directory`]. The proof is an empty directory, which
@@ -217,18 +251,56 @@ fn read_mount_tables(
     }))
 }
 
-/// Returns the mounts that the client of `connection` sees. With `directory`, those elsewhere may be absent.
-pub(super) fn read_client_mount_table(
-    connection: &Connection,
-    directory: Option<&Path>,
-) -> ApiResult<MountTable> {
-    let process_directory = connection.read_peer()?.pid.and_then(find_process_directory);
-    parse_mount_table(&match (process_directory.as_deref(), directory) {
-        (Some(path), Some(directory)) if has_own_view(path) => {
-            read_mounts(directory).with_path(directory)?
+/// The mounts that a sandbox's client sees. A confined thread can keep them current.
+pub(super) struct ClientMounts {
+    /// The client's `mountinfo`, if /proc shows it.
+    file: Option<File>,
+    table: MountTable,
+    has_been_used: bool,
+}
+
+impl ClientMounts {
+    /// Reads those of the client of `connection`. With `directory`, those elsewhere may be absent.
+    pub(super) fn read(connection: &Connection, directory: Option<&Path>) -> ApiResult<Self> {
+        let process_directory = connection.read_peer()?.pid.and_then(find_process_directory);
+        let file =
+            (process_directory.as_ref()).and_then(|path| File::open(path.join("mountinfo")).ok());
+        let table = parse_mount_table(&match (process_directory.as_deref(), directory) {
+            (Some(path), Some(directory)) if has_own_view(path) => {
+                read_mounts(directory).with_path(directory)?
+            }
+            (path, _) => read_client_mounts(path, connection)?,
+        })?;
+        Ok(Self {
+            file,
+            table,
+            has_been_used: false,
+        })
+    }
+
+    /// Returns the table for the next request, which is read again if it may have changed since the last.
+    pub(super) fn refresh_table(&mut self, connection: &Connection) -> ApiResult<&MountTable> {
+        if !std::mem::replace(&mut self.has_been_used, true) {
+            return Ok(&self.table);
         }
-        (path, _) => read_client_mounts(path, connection)?,
-    })
+        let Some(mut file) = self.file.as_ref() else {
+            self.table = parse_mount_table(&read_client_mounts(None, connection)?)?;
+            return Ok(&self.table);
+        };
+        // The file has this event after each change of its mount namespace: see proc_pid_mounts(5).
+        if poll(
+            &mut [PollFd::new(file, PollFlags::PRI)],
+            Some(&Timespec::default()),
+        ) != Ok(0)
+        {
+            let mut text = Vec::new();
+            let result = file.rewind().and_then(|()| file.read_to_end(&mut text));
+            // The event does not come again.
+            result.inspect_err(|_| self.file = None)?;
+            self.table = parse_mount_table(&text)?;
+        }
+        Ok(&self.table)
+    }
 }
 
 fn read_client_mounts(

@@ -98,6 +98,13 @@ impl Connection {
         }
     }
 
+    /// Whether a reply waits for the client to read.
+    pub(super) fn is_write_blocked(&self) -> bool {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        let mut descriptors = [PollFd::new(&*self.stream, PollFlags::OUT)];
+        self.write_lock.is_locked() && poll(&mut descriptors, Some(&Timespec::default())) == Ok(0)
+    }
+
     /// Sends `message` as a notice, unless the client has gone.
     pub(crate) fn send_notice(&self, message: &str) {
         let message = match &*self.root_paths.lock() {

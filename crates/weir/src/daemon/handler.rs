@@ -311,10 +311,12 @@ impl OperationCall<'_> {
     /// Returns the request's working tree and its context.
     fn describe_caller(&self, needs_write: bool) -> ApiResult<(PathBuf, Context)> {
         if let Some((client, tree)) = self.sandbox {
-            let (view, masked_paths) = client.locate_tree(self.request, tree, needs_write)?;
+            let (view, foreign_mounts) =
+                client.locate_tree(self.connection, self.request, tree, needs_write)?;
+            weir_gitdir::settings::set_sandbox_root(&view.root, &tree.root);
             *self.connection.root_paths.lock() = Some((tree.root.clone(), view.root.clone()));
             let access =
-                AccessChecker::for_sandbox(self.connection.clone(), &tree.root, masked_paths);
+                AccessChecker::for_sandbox(self.connection.clone(), &tree.root, foreign_mounts);
             let mut context = self.build_context(&tree.root, access)?;
             let directory = view
                 .directory

@@ -30,6 +30,8 @@ pub(crate) struct RecloneSchedule {
     /// It is loaded at the first check.
     growth: Option<Option<StoreGrowth>>,
     is_running: bool,
+    /// Whether a running command has made the last attempt fail, and the server has yet to abort the stalled ones.
+    pub(super) is_blocked: bool,
     /// The time of the last failure, and the delay after it.
     backoff: Option<(Instant, Duration)>,
 }
@@ -80,6 +82,7 @@ impl RequestHandler {
         let mut schedule = self.reclone_schedule.lock();
         schedule.is_running = false;
         if let Err(error) = result {
+            schedule.is_blocked = error.code == ErrorCode::Timeout;
             tracing::warn!(%error, "cannot replace the store, which has exceeded reclone_after");
             let delay = schedule
                 .backoff
@@ -102,7 +105,11 @@ impl RequestHandler {
                 let timeout = context
                     .get_timeout()
                     .clamp(COMMAND_PAUSE_LIMITS.0, COMMAND_PAUSE_LIMITS.1);
-                break self.pause_commands(&mut staged, timeout, context, |_| context.clone())?;
+                let result =
+                    self.pause_commands(&mut staged, timeout, context, |_| context.clone());
+                break result.inspect_err(|error| {
+                    self.reclone_schedule.lock().is_blocked = error.code == ErrorCode::Timeout
+                })?;
             }
             let old_commands = std::mem::take(&mut *self.command_generation.lock());
             let limit_context = |timeout| context.restart(Some(timeout));

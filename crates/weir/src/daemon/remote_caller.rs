@@ -70,6 +70,10 @@ impl Caller for RemoteCaller {
         self.access.check_tree(root)
     }
 
+    fn list_read_only_paths(&self, root: &Path) -> Vec<PathBuf> {
+        self.access.list_read_only_paths(root)
+    }
+
     fn check_new_directory(&self, directory: &Path) -> ApiResult<()> {
         self.access.check_new_directory(directory)
     }

@@ -1,6 +1,7 @@
 //! A client on the socket of a sandboxed tree. The socket determines its tree and its token.
 
-use std::path::{Component, Path, PathBuf};
+use std::cell::RefCell;
+use std::path::{Component, Path};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -17,10 +18,9 @@ use weir_lib::operations::worktree::{
 use weir_lib::{
     ApiError, ApiResult, CallerView, ConfinedThread, ErrorCode, PathContext, SandboxedTree,
 };
-use weir_os::mount_table::MountTable;
 use weir_worktree::mount::read_device;
 
-use super::access::read_client_mount_table;
+use super::access::{ClientMounts, ForeignMounts};
 use super::connection::Connection;
 use super::protocol::{Request, STOP_OPERATION};
 
@@ -54,8 +54,8 @@ pub(crate) struct Acknowledgement {
 /// What the thread of a connection knows once it is confined.
 pub(super) struct SandboxClient {
     pub thread: ConfinedThread,
-    mount_table: MountTable,
-    /// The device of the tree's mount just before `mount_table` was read.
+    mounts: RefCell<ClientMounts>,
+    /// The device of the tree's mount just before `mounts` were first read.
     device: (u32, u32),
 }
 
@@ -83,7 +83,7 @@ impl SandboxClient {
         let directory = is_at_export.then_some(&*tree.directory);
         Ok(Self {
             device: read_device(&tree.root).with_path(&tree.directory)?,
-            mount_table: read_client_mount_table(connection, directory)?,
+            mounts: ClientMounts::read(connection, directory)?.into(),
             thread: tree.confine_thread()?,
         })
     }
@@ -92,16 +92,22 @@ impl SandboxClient {
     /// it `needs_write`, protects.
     pub(super) fn locate_tree(
         &self,
+        connection: &Connection,
         request: &Request,
         tree: &SandboxedTree,
         needs_write: bool,
-    ) -> ApiResult<(CallerView, Vec<PathBuf>)> {
+    ) -> ApiResult<(CallerView, ForeignMounts)> {
         let (major, minor) = read_device(&tree.root).with_path(&tree.directory)?;
         let device = format!("{major}:{minor}");
-        let mut roots = self.mount_table.iterate_roots_of(device.as_bytes());
+        let mut mounts = self.mounts.borrow_mut();
+        let mount_table = mounts.refresh_table(connection)?;
+        let mut roots = mount_table.iterate_roots_of(device.as_bytes());
         let root = match &request.tree {
             Some(path) => roots.find(|root| *root == &**path),
-            None => roots.find(|root| *root != tree.root),
+            // A sandbox may also see the tree through a read-only view of the whole host.
+            None => (roots.filter(|root| *root != tree.root)).min_by_key(|root| {
+                (mount_table.list_masked_paths(root, true).first()).is_some_and(|path| path == "")
+            }),
         };
         let Some(root) = root else {
             if (major, minor) != self.device {
@@ -115,9 +121,12 @@ impl SandboxClient {
                 "bind the whole tree into the sandbox, and use its own .weir/daemon.sock",
             ));
         };
-        let mut masked_paths = self.mount_table.list_masked_paths(root, needs_write);
-        masked_paths.retain(|path| !path.starts_with(".weir") && !path.starts_with(".git"));
-        if masked_paths.first().is_some_and(|path| path == "") {
+        let foreign_mounts = ForeignMounts::list(needs_write, |needs_write| {
+            let mut paths = mount_table.list_masked_paths(root, needs_write);
+            paths.retain(|path| !path.starts_with(".weir") && !path.starts_with(".git"));
+            paths
+        });
+        if foreign_mounts.paths.first().is_some_and(|path| path == "") {
             let message = format!("the caller cannot write {}", root.display());
             return Err(ApiError::new(ErrorCode::Forbidden, message).with_hint(
                 "the daemon does only what its caller could; change the sandbox's rules",
@@ -133,6 +142,6 @@ impl SandboxClient {
             return Err(ApiError::new(ErrorCode::InvalidPath, message));
         }
         let root = root.to_owned();
-        Ok((CallerView { root, directory }, masked_paths))
+        Ok((CallerView { root, directory }, foreign_mounts))
     }
 }

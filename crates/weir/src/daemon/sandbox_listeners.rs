@@ -5,8 +5,9 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::lchown;
 use std::os::unix::net::UnixListener;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{Timespec, epoll};
@@ -21,6 +22,8 @@ use super::handler::RequestHandler;
 
 /// The most trees of which one round accepts a client, before the daemon turns to its other work.
 const MAX_EVENT_COUNT: usize = 64;
+/// How long the upkeep waits for the trees whose servers are running, and whose mounts are therefore almost always in place.
+const RUNNING_SERVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The tree that a connection belongs to. The listener and each connection hold a reference, which counts them.
 pub(super) struct SandboxName(pub String);
@@ -145,17 +148,33 @@ impl SandboxListeners {
 
     /// Does the work of [`Self::start_maintenance`] on this thread.
     pub(super) fn maintain_trees(&self, leaf: &Leaf) {
-        leaf.sandboxes.finish_removals();
+        // A paused server delays only the mounting of its own tree, so each tree with a server gets a thread that is not joined.
         let mut trees = leaf.sandboxes.list();
         trees.retain(|tree| tree.needs_mounting());
+        let (sender, receiver) = mpsc::channel::<()>();
+        for tree in trees.extract_if(.., |tree| tree.has_server()) {
+            let sender = sender.clone();
+            // Without the thread, the next round or the tree's next command mounts it.
+            let _ = std::thread::Builder::new().spawn(move || {
+                mount_tree(&tree);
+                drop(sender);
+            });
+        }
+        drop(sender);
         let Ok(_) = map_on_threads(&trees, get_core_count(), |tree| {
-            if let Err(error) = tree.mount() {
-                tracing::warn!(%error, directory = %tree.directory.display(), "cannot mount a tree");
-            }
+            mount_tree(tree);
             Ok::<_, std::convert::Infallible>(())
         });
+        let _ = receiver.recv_timeout(RUNNING_SERVER_TIMEOUT);
         if let Err(error) = self.synchronize(leaf) {
             tracing::warn!(%error, "cannot listen for a tree");
         }
+        leaf.sandboxes.finish_removals();
+    }
+}
+
+fn mount_tree(tree: &SandboxedTree) {
+    if let Err(error) = tree.mount() {
+        tracing::warn!(%error, directory = %tree.directory.display(), "cannot mount a tree");
     }
 }

@@ -2,6 +2,7 @@
 
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -65,6 +66,7 @@ pub(crate) fn run_daemon(
         pipe_listener,
         connections: Vec::new(),
         heap_trimmer,
+        tree_maintenance_thread: None,
     };
     let sandbox_listeners = Arc::new(SandboxListeners::new()?);
     if let Ok(leaf) = &leaf {
@@ -72,6 +74,7 @@ pub(crate) fn run_daemon(
             tracing::warn!(%error, "cannot delete the store that a reclone has replaced");
         }
         sandbox_listeners.maintain_trees(leaf);
+        leaf.announce_token(context);
         let session = weir_lib::Session::new(leaf, &location.tree_root);
         if let Err(error) = session.repair_git_directory(context) {
             tracing::warn!(%error, "cannot repair .git");
@@ -122,6 +125,13 @@ pub(crate) fn run_daemon(
     }
 }
 
+/// Replaces the dead mounts of the open trees that have no token of their own, and closes the deleted ones.
+fn maintain_open_trees(leaf: &Leaf) {
+    leaf.trees.replace_dead_mounts();
+    leaf.trees.release_deleted();
+    leaf.git_directories.release_deleted();
+}
+
 #[derive(Debug, PartialEq)]
 enum StopCause {
     Requested,
@@ -137,6 +147,7 @@ struct Server {
     pipe_listener: Option<PipeListener>,
     connections: Vec<Weak<Connection>>,
     heap_trimmer: HeapTrimmer,
+    tree_maintenance_thread: Option<JoinHandle<()>>,
 }
 
 impl Server {
@@ -206,6 +217,7 @@ impl Server {
                 last_heartbeat_time = Instant::now();
                 self.handle_file_signal();
                 self.send_heartbeats();
+                self.abort_stalled_sandboxes(handler);
                 self.maintain_leaf(handler);
             }
         }
@@ -247,6 +259,21 @@ impl Server {
         }
     }
 
+    /// Ends each reply that a sandbox does not read, if its tree is removed or a reclone has failed for a running command.
+    /// A command holds the store while it waits for its client.
+    fn abort_stalled_sandboxes(&self, handler: &RequestHandler) {
+        let is_reclone_blocked = std::mem::take(&mut handler.reclone_schedule.lock().is_blocked);
+        let is_removed = |name: &str| matches!(handler.leaf.try_read().as_deref(), Some(Ok(leaf)) if leaf.sandboxes.get(name).is_none());
+        for connection in self.connections.iter().filter_map(Weak::upgrade) {
+            if let Some(name) = &connection.sandbox
+                && connection.is_write_blocked()
+                && (is_reclone_blocked || is_removed(&name.0))
+            {
+                connection.abort();
+            }
+        }
+    }
+
     /// Replaces dead mounts, and releases unused memory.
     fn maintain_leaf(&mut self, handler: &Arc<RequestHandler>) {
         let leaf_guard = handler.leaf.try_read();
@@ -257,9 +284,18 @@ impl Server {
             SandboxListeners::start_maintenance(handler);
         }
         handler.start_due_reclone(leaf);
-        leaf.trees.replace_dead_mounts();
-        leaf.trees.release_deleted();
-        leaf.git_directories.release_deleted();
+        if !leaf.trees.has_mounted_trees() {
+            maintain_open_trees(leaf);
+        } else if (self.tree_maintenance_thread.as_ref()).is_none_or(JoinHandle::is_finished) {
+            // It would wait for a paused server, and this thread accepts every tree's clients.
+            let handler = handler.clone();
+            let maintain = move || {
+                if let Some(Ok(leaf)) = handler.leaf.try_read().as_deref() {
+                    maintain_open_trees(leaf);
+                }
+            };
+            self.tree_maintenance_thread = std::thread::Builder::new().spawn(maintain).ok();
+        }
         let mut connections = self.connections.iter().filter_map(Weak::upgrade);
         if connections.any(|connection| connection.is_running()) {
             return;

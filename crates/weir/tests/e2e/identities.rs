@@ -3,6 +3,8 @@
 mod accounting;
 mod boundary;
 mod git_files;
+mod isolation;
+mod secrets;
 pub mod support;
 mod withheld;
 
@@ -529,37 +531,6 @@ fn among_many_sandboxes_a_refused_token_and_a_killed_daemon_lose_no_commit() {
         );
         (host.remote.try_json(&["--timeout=0.3", "wait", &id])).expect_error(4, "timeout");
     }
-}
-
-#[test]
-fn damaged_record_of_a_tree_is_named_and_moving_it_away_costs_only_that_tree() {
-    let Some(host) = Host::start() else {
-        return;
-    };
-    let damaged = host.add_sandbox("damaged");
-    let root = host.list_private_roots().remove(0);
-    let record_path = root.parent().unwrap().with_extension("json");
-    let intact = host.add_sandbox("intact");
-    damaged.run_json("checkout main --new-branch task");
-    host.cluster.stop();
-    let id = damaged.commit_file("work", "1", "");
-    host.leaf.run_json(&["daemon", "stop"]);
-    host.cluster.restart();
-    let record = fs::read(&record_path).unwrap();
-    fs::write(&record_path, &record[..10]).unwrap();
-    let error = (host.leaf.try_json(&["status"])).expect_error(1, "invalid_state");
-    assert!(get_string(&error, "message").contains(record_path.to_str().unwrap()));
-    assert!(
-        get_string(&error, "hint").contains("move it out"),
-        "{error}"
-    );
-
-    fs::remove_file(&record_path).unwrap();
-    host.leaf.run_json(&["daemon", "start"]);
-    assert_eq!(host.find_pusher(&id), "damaged");
-    intact.commit_file("other", "2", "--push");
-    weir_worktree::mount::detach_exports(&damaged.directory).unwrap();
-    weir_worktree::mount::unmount_tree(&root).unwrap();
 }
 
 #[test]

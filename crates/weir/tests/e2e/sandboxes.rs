@@ -73,8 +73,8 @@ fn daemon_uses_no_file_that_is_hidden_replaced_or_read_only_for_its_caller() {
             "mount -t tmpfs none private",
             "-C leaf worktree add ../private/new",
         ),
-        (masked, "-C first commit -m Add"),
-        (masked, "-C first diff"),
+        (masked, "-C first commit -m Add first"),
+        (masked, "-C first commit -m Add --allow first"),
         (masked, "-C leaf worktree remove ../first -f"),
         (read_only, "-C first checkout main --force"),
         (read_only, "-C leaf worktree remove ../first -f"),
@@ -84,6 +84,12 @@ fn daemon_uses_no_file_that_is_hidden_replaced_or_read_only_for_its_caller() {
             .run_sandboxed(setup, arguments)
             .expect_error(1, "forbidden");
     }
+    // The masked file is untracked, so a command that does not name it leaves it out.
+    (shared.run_sandboxed(masked, "-C first commit -m Add")).expect_error(1, "nothing_to_commit");
+    let diff = shared
+        .run_sandboxed(masked, "-C first diff")
+        .expect_success();
+    assert!(!diff.contains("first"), "{diff}");
     assert_eq!(shared.leaf.run_json(&["status"])["visible_count"], 1);
     assert_eq!(fs::read_dir(root.join("private")).unwrap().count(), 0);
     let status = shared

@@ -10,6 +10,7 @@ use weir_worktree::TreeRegistry;
 use weir_worktree::mount::is_mounted_tree;
 
 use super::damaged_leaf::{CommitUse, is_caused_by_loss, read_tree_state};
+use super::scope_rules::is_from_earlier_epoch;
 use crate::tree_state::unlanded::{CommitStatus, list_imports};
 use crate::{ApiResult, Context, Leaf, Session};
 
@@ -91,6 +92,9 @@ impl RetainedSet {
         if is_mounted_tree(root)? {
             self.contents.extend(list_mounted_contents(&session)?);
         }
+        if !leaf.has_lost_frame() {
+            ids.extend(self.add_journal(leaf, root, &unresolvable_ids)?);
+        }
         if let Some(merge) = state.merge {
             self.contents.extend(merge.list_contents());
             used_ids.extend(&merge.parents);
@@ -113,6 +117,30 @@ impl RetainedSet {
             root: root.to_owned(),
         }));
         ids.extend(used_ids);
+        Ok(ids)
+    }
+
+    /// Adds what a recovery of the tree at `root` would read, apart from the manifests, which it returns.
+    fn add_journal(
+        &mut self,
+        leaf: &Leaf,
+        root: &Path,
+        unresolvable_ids: &[Id],
+    ) -> ApiResult<Vec<Id>> {
+        let (tree, mut ids) = (leaf.trees.open_tree(root)?, Vec::new());
+        for reference in tree.list_journal_references() {
+            if reference.kind != Kind::Manifest {
+                self.contents.push(reference);
+            } else if unresolvable_ids.contains(&reference.id)
+                || is_from_earlier_epoch(leaf.node.store(), reference.id)?
+            {
+                // The hubs may have lost it.
+                tree.sync_files()?;
+                return Ok(Vec::new());
+            } else {
+                ids.push(reference.id);
+            }
+        }
         Ok(ids)
     }
 }

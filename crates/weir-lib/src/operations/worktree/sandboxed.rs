@@ -8,15 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::Id;
+use weir_gitdir::settings::TreeReader;
 use weir_node::{Connectivity, LEAF_DIRECTORY, NodeError, PendingRequest};
 use weir_os::confinement::check_confinement_is_supported;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_os::threads::map_on_threads;
 use weir_sync::Request;
 use weir_worktree::mount::{PUBLIC_DIRECTORY, create_mounted_tree};
-use weir_worktree::{GUARD_REPOSITORY, TreeRegistry, WorkingTree};
+use weir_worktree::{GUARD_REPOSITORY, NestedContent, TreeRegistry, WorkingTree};
 
-use super::{AddWorktreeRequest, AddWorktreeResult, RemoveWorktreeResult, require_no_lost_work};
+use super::{
+    AddWorktreeRequest, AddWorktreeResult, RemoveWorktreeResult, check_nested_content,
+    require_no_lost_work,
+};
 use crate::leaf::{SandboxedTree, create_git_directory, stage_git_directory};
 use crate::location::SANDBOX_MARKER_FILE;
 use crate::operations::checkout::update_tree;
@@ -102,7 +106,11 @@ pub(super) fn add_tree(
             host.trees.start_content_service()?;
             tree.mount_private_view()?;
             if !request.no_git {
-                weir_gitdir::settings::inherit_from_tree(session.tree_root, &tree.root)?;
+                weir_gitdir::settings::inherit_from_tree(
+                    session.tree_root,
+                    &tree.root,
+                    TreeReader::Sandbox,
+                )?;
                 change_owner(&tree.get_git_directory(), owner).with_path(&directory)?;
             }
             let context = &context.for_host_command(&tree.root);
@@ -138,11 +146,25 @@ pub(crate) fn check_token_verdict(mut request: PendingRequest) -> ApiResult<()> 
 
 /// Returns the tree with its own token whose root is `directory`.
 pub(super) fn find_tree(directory: &Path, host: &Leaf) -> Option<Arc<SandboxedTree>> {
-    // The mount of a killed server cannot be resolved.
-    let mount_point = (directory.parent().zip(directory.file_name()))
-        .and_then(|(parent, name)| Some(parent.canonicalize().ok()?.join(name)));
-    let mut paths = mount_point.into_iter().chain(directory.canonicalize().ok());
-    paths.find_map(|path| host.sandboxes.find(&path))
+    (resolve_mount_point(directory).and_then(|path| host.sandboxes.find(&path)))
+        .or_else(|| host.sandboxes.find(&directory.canonicalize().ok()?))
+}
+
+/// Returns `directory` with a canonical parent. The mount of a killed or paused server cannot be resolved.
+pub(super) fn resolve_mount_point(directory: &Path) -> Option<PathBuf> {
+    Some(
+        directory
+            .parent()?
+            .canonicalize()
+            .ok()?
+            .join(directory.file_name()?),
+    )
+}
+
+/// Fails unless the caller may write the leaf. Its proof is an empty file, which a full disk still takes.
+pub(super) fn check_leaf_access(host: &Leaf, context: &Context) -> ApiResult<()> {
+    let clone_root = host.directory.parent().unwrap_or(&host.directory);
+    context.get_caller().check_tree_access(clone_root).map(drop)
 }
 
 /// Returns the canonical form of `directory`, which must be absent or empty.
@@ -248,14 +270,36 @@ pub(super) fn remove_tree(
     context: &Context,
 ) -> ApiResult<RemoveWorktreeResult> {
     // The tree's own access check would be a sandbox's, so the caller shows that it may write the leaf.
-    context.get_caller().check_new_directory(&host.directory)?;
+    check_leaf_access(host, context)?;
+    let registry = TreeRegistry::new(&host.directory);
+    // A sandbox can link a directory to the leaf, but cannot register it.
+    let check_nested_trees = |content| {
+        check_nested_content(
+            &tree.directory,
+            content,
+            |inner| Ok(registry.has_entry(inner)),
+            force,
+        )
+    };
     if force {
+        // A tree below a mount that does not answer could not be removed first.
+        if tree.mount_private_view().is_ok()
+            && let Ok(content) = NestedContent::find_in_sandbox(&tree.root, &tree.directory)
+        {
+            // Whatever is mounted there is only detached.
+            let mount_points = Vec::new();
+            check_nested_trees(NestedContent {
+                mount_points,
+                ..content
+            })?;
+        }
         if tree.get_node().get_status()?.unacknowledged_count > 0 {
             // What remains is reported below.
             let _ = (tree.get_node()).push(FORCED_DRAIN_TIMEOUT.min(context.get_timeout()));
         }
     } else {
         tree.mount_private_view()?;
+        check_nested_trees(NestedContent::find_in_sandbox(&tree.root, &tree.directory)?)?;
         let context = &context.for_host_command(&tree.root);
         tree.run_confined(|leaf| {
             drain_outbox(&tree, leaf, context)?;

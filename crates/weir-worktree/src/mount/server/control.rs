@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 use serde::Serialize;
 use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_path, to_prefix};
-use weir_format::{FileState, Id, Mode};
+use weir_format::{FileState, Id, Mode, Reference};
 use weir_os::files::allow_absence;
 use weir_os::threads::run_concurrently;
 
@@ -30,6 +30,7 @@ use crate::mount::protocol::{
     BaseOffer, Channel, ControlReply, ControlRequest, Listing, Marker, PROTOCOL_VERSION,
     STORES_LOST, StoredStat, UpdateRequest,
 };
+use crate::mount::supervision::LEAF_TOKEN;
 use crate::scan::Scope;
 
 /// How long a commit waits for the release of its files, which the kernel sends after `close` has returned. A file that
@@ -83,6 +84,14 @@ fn run_request(shared: &Shared, channel: &Channel, request: ControlRequest) -> i
             ids.retain(|&id| id != ROOT && table.find_child(id, name).is_some_and(is_directory));
             let paths = ids.into_iter().filter_map(|id| table.find_path(id));
             send_result(channel, Ok(Vec::from_iter(paths.map(Bytes::from))))
+        }
+        ControlRequest::ListUnlistedContents => {
+            let contents = list_unlisted_contents(&volume.state.lock().table);
+            send_result(channel, Ok(contents))
+        }
+        ControlRequest::SetLeafToken(token) => {
+            *LEAF_TOKEN.lock() = Some(token);
+            send_result(channel, Ok(()))
         }
         ControlRequest::GetVersion => send_result(channel, Ok(PROTOCOL_VERSION)),
         ControlRequest::ReleaseEdits(marker, files) => {
@@ -169,6 +178,31 @@ fn list_files(
         }
     }
     Ok(listing)
+}
+
+fn list_unlisted_contents(table: &NodeTable) -> Vec<Reference> {
+    let is_unlinked = |&id: &NodeId| table.get(id).is_ok_and(|node| node.link_count == 0);
+    let mut ids = Vec::from_iter(
+        table
+            .iterate_contents()
+            .map(|(id, _)| id)
+            .filter(is_unlinked),
+    );
+    for name in [".git", METADATA_DIRECTORY].map(str::as_bytes) {
+        let parent_ids = table.list_parents_of(name).into_iter();
+        ids.extend(parent_ids.filter_map(|id| table.find_child(id, name)));
+    }
+    let (mut contents, mut visited_ids) = (Vec::new(), BTreeSet::new());
+    while let Some(id) = ids.pop() {
+        match table.get(id).map(|node| node.content) {
+            Ok(Content::Stored(file, _)) => contents.push(file.content),
+            Ok(Content::Directory(_)) if visited_ids.insert(id) => {
+                ids.extend(table.iterate_entries(id, 0).map(|entry| entry.node))
+            }
+            _ => {}
+        }
+    }
+    contents
 }
 
 fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {

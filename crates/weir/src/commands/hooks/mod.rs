@@ -13,6 +13,7 @@ use weir_gitdir::settings::{COMMIT_HOOK_NAMES, GitConfig, Hook};
 use weir_lib::operations::commit::{CommitPreview, CommitRequest, PreviewCommitRequest};
 use weir_lib::operations::merged_files::MergedFilesRequest;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
+use weir_worktree::mount::is_outside_sandbox;
 use weir_worktree::{ChangeKind, find_git_directory};
 
 use self::merge_commit::{TemporaryMergeCommit, is_merge_pending};
@@ -30,6 +31,12 @@ pub(super) fn run_commit_hooks(request: &mut CommitRequest, client: &LeafClient)
     let hooks = list_commit_hooks(tree_root)?;
     if hooks.iter().all(Vec::is_empty) {
         return Ok(());
+    }
+    if is_outside_sandbox(tree_root)? {
+        let message =
+            "a sandbox can write this tree's git hooks, and this command runs outside that sandbox";
+        return Err(ApiError::new(ErrorCode::HookFailed, message)
+            .with_hint("commit in the sandbox, or skip the hooks with `--no-verify`"));
     }
     let preview = match client.run(&PreviewCommitRequest(request.clone())) {
         // The command may repeat one whose commit exists.

@@ -13,7 +13,7 @@ use weir_console::process::{build_detached_command, unblock_signals};
 use weir_lib::background::start_mount_server;
 use weir_lib::location::Location;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalPath};
-use weir_worktree::mount::{MountServer, is_mounted_tree, unmount_tree};
+use weir_worktree::mount::{MountServer, get_leaf_token, is_mounted_tree, unmount_tree};
 
 pub(super) fn run_mount(foreground: bool, context: &CommandContext) -> ApiResult<()> {
     let root = &find_location(context)?.tree_root;
@@ -75,6 +75,11 @@ fn start_daemon(clone_root: &Path) {
             .args(["daemon", "start", "-C"])
             .arg(clone_root)
             .stdout(Stdio::null());
+        match get_leaf_token() {
+            Some(Some(token)) => _ = command.env("WEIR_TOKEN", token),
+            Some(None) => _ = command.env_remove("WEIR_TOKEN"),
+            None => {}
+        }
         std::thread::Builder::new().spawn(move || command.status())
     });
     if let Err(error) = result {

@@ -276,7 +276,10 @@ fn a_tree_reports_a_lost_landing_whose_commit_a_reclone_has_dropped() {
     agent.write_file("two", "2");
     let id = agent.commit_and_push("Two");
     agent.run_json(&["checkout", "main"]);
+    // Until the tree is synced, its journal keeps the commit.
+    agent.run_json(&["daemon", "stop"]);
     agent.run_json(&["reclone"]);
+    agent.run_json(&["daemon", "start"]);
 
     restore_hubs(&host.cluster);
     agent.run_json(&["pull"]);

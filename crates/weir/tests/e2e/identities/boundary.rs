@@ -36,7 +36,7 @@ fn describe_files(path: &Path) -> Vec<String> {
 }
 
 #[test]
-fn a_connection_from_before_a_new_mount_gets_a_retryable_error() {
+fn a_connection_from_before_a_new_mount_uses_that_mount() {
     let Some(host) = Host::start() else { return };
     let sandbox = host.add_sandbox("agent");
     let request = json!({ "operation": "status" });
@@ -51,7 +51,7 @@ fn a_connection_from_before_a_new_mount_gets_a_retryable_error() {
             && sandbox.try_json("status").exit_status == Some(0)
     });
     let reply = client.send_request(&request);
-    assert_eq!(reply["error"]["code"], "unavailable", "{reply}");
+    assert!(reply["result"].is_object(), "{reply}");
 }
 
 #[test]
