@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_consensus::{ConsensusStatus, MAX_VOTER_COUNT, Role};
+use weir_consensus::{ConsensusStatus, Role, compute_voter_count};
 use weir_console::output::{escape_local_path, format_busiest_tokens, format_variant};
 use weir_format::limits::MIN_HUB_COUNT;
 use weir_lib::text::escape_text;
@@ -221,8 +221,15 @@ impl ClusterStatus {
             if let Some(error) = &group.flush_error {
                 return Some(format!("{} cannot write its tip log: {error}", hub.name));
             }
+            let voter_count = compute_voter_count(
+                group
+                    .voters
+                    .iter()
+                    .chain(&group.learners)
+                    .chain([&hub.name]),
+            );
             let awaits_promotion = group.role == Role::Learner
-                && (voters.len() < MAX_VOTER_COUNT || voters.contains(&hub.name));
+                && (voters.len() < voter_count || voters.contains(&hub.name));
             if awaits_promotion || group.is_reconfiguring || group.voters != *voters {
                 return Some("the voters are changing".to_owned());
             }

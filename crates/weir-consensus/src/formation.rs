@@ -17,7 +17,7 @@ use crate::joiner::NO_EPOCH;
 use crate::log::Log;
 use crate::message::{Consent, LogSummary, Report};
 use crate::reports::Reports;
-use crate::sites::choose_voter;
+use crate::sites::{choose_voter, compute_voter_count};
 use crate::state::{Command, Configuration, LogPosition, RaftId, ReplicatedState};
 use crate::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, Membership};
 
@@ -90,7 +90,12 @@ pub(crate) fn plan_group(
         consents.push((consent, member));
     }
     let Configuration { voters, learners } = &mut plan.configuration;
-    while voters.len() < MAX_VOTER_COUNT
+    let voter_count = if membership.limits_voters_by_site {
+        compute_voter_count(learners.values())
+    } else {
+        MAX_VOTER_COUNT
+    };
+    while voters.len() < voter_count
         && let Some((id, name)) = choose_voter(voters, learners.iter())
     {
         learners.remove(&id);

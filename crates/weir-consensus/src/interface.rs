@@ -45,6 +45,9 @@ pub struct Membership {
     pub min_epoch: u64,
     /// Whether the cluster is finalized at 0.6.0 or later, so that every hub takes part in rounds (I18).
     pub is_finalized: bool,
+    /// Whether [`crate::compute_voter_count`] applies. `cluster wait` of 0.6.0 expects five voters of five hubs, so
+    /// this needs finalization at 0.7.0 (I18).
+    pub limits_voters_by_site: bool,
 }
 
 impl Membership {

@@ -1,10 +1,27 @@
 //! Spreads the voters over the sites, so that a majority outlives any one of three sites.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::MAX_VOTER_COUNT;
 use crate::state::{Nodes, RaftId};
 
 /// Returns the site of the hub `name`: the part before its last hyphen.
 fn get_site(name: &str) -> &str {
     name.rsplit_once('-').map_or("", |(site, _)| site)
+}
+
+/// Returns how many of the hubs `names` vote: up to five, but three if two of three sites have one hub each. With
+/// more, the third site would have at least half of the voters.
+pub fn compute_voter_count<'a>(names: impl IntoIterator<Item = &'a String>) -> usize {
+    let names = BTreeSet::from_iter(names);
+    let mut hub_counts = BTreeMap::new();
+    for name in &names {
+        *hub_counts.entry(get_site(name)).or_insert(0) += 1;
+    }
+    if hub_counts.len() == 3 && hub_counts.values().filter(|&&count| count > 1).count() == 1 {
+        return 3;
+    }
+    names.len().min(MAX_VOTER_COUNT)
 }
 
 /// Returns how many of `voters` are in the site of the hub `name`.

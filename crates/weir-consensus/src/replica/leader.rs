@@ -16,6 +16,9 @@ use crate::{BranchChange, Leadership, Output, Time};
 
 /// A node that lacks at most this many committed entries has caught up.
 const MAX_LAG_ENTRY_COUNT: u64 = 256;
+/// After this many ticks without a message from a majority, the leader sends nothing that delays an election. It is
+/// about the longest election timeout.
+const MAX_SILENT_TICK_COUNT: u32 = 16;
 
 struct Barrier {
     nonce: u64,
@@ -42,6 +45,10 @@ pub(super) struct Leader {
     next_transfer_time: Time,
     /// The next configuration, and since when it has been planned.
     plan: Option<(Configuration, Time)>,
+    /// The last tick before which a majority had sent new messages.
+    majority_time: Time,
+    /// The ticks since `majority_time`. A pause of this hub counts as one.
+    silent_tick_count: u32,
 }
 
 impl Leader {
@@ -58,7 +65,32 @@ impl Leader {
             barriers: BTreeMap::new(),
             next_transfer_time: now,
             plan: None,
+            majority_time: now,
+            silent_tick_count: 0,
         }
+    }
+
+    /// Call it once in each tick.
+    pub(super) fn count_silent_tick(&mut self, now: Time, node: &Node, contacts: &Contacts) {
+        let state = node.get_state();
+        // The first responses of a term take a whole round trip, however long that is.
+        if state.position.term != self.leadership.term
+            || has_majority_sent(
+                node,
+                contacts,
+                &state.configuration.voters,
+                self.majority_time,
+            )
+        {
+            (self.majority_time, self.silent_tick_count) = (now, 0);
+        } else {
+            self.silent_tick_count += 1;
+        }
+    }
+
+    /// Whether the voters seem unable to reach this leader, so that its messages would only keep them from an election.
+    pub(super) fn is_majority_silent(&self) -> bool {
+        self.silent_tick_count >= MAX_SILENT_TICK_COUNT
     }
 
     pub(super) fn propose_changes(
@@ -219,7 +251,10 @@ impl Leader {
             return;
         }
         let now = environment.now;
-        let mut observations = Observations::default();
+        let mut observations = Observations {
+            limits_voters_by_site: environment.membership.limits_voters_by_site,
+            ..Observations::default()
+        };
         observations.reachable.insert(node.get_id());
         let nodes = state
             .configuration
@@ -265,12 +300,7 @@ impl Leader {
             _ => now,
         };
         // A voter that has just died still counts as reachable, so both majorities must have answered since.
-        let has_answered = |voters: &Nodes| {
-            let answered = voters
-                .keys()
-                .filter(|&&id| id == node.get_id() || contacts.has_sent_after(id, plan_time));
-            2 * answered.count() > voters.len()
-        };
+        let has_answered = |voters| has_majority_sent(node, contacts, voters, plan_time);
         let voters = &state.configuration.voters;
         if next.voters == *voters || (has_answered(voters) && has_answered(&next.voters)) {
             node.append_command(&Command::Configure(next));
@@ -278,4 +308,12 @@ impl Leader {
             self.plan = Some((next, plan_time));
         }
     }
+}
+
+/// Whether `node` and those of `voters` that have sent a message after `time` are a majority of `voters`.
+fn has_majority_sent(node: &Node, contacts: &Contacts, voters: &Nodes, time: Time) -> bool {
+    let senders = voters
+        .keys()
+        .filter(|&&id| id == node.get_id() || contacts.has_sent_after(id, time));
+    2 * senders.count() > voters.len()
 }

@@ -285,6 +285,7 @@ impl Replica {
         let Some(leader) = &mut self.leader else {
             return;
         };
+        leader.count_silent_tick(environment.now, &self.node, &self.contacts);
         if !environment.can_lead() || !self.node.is_voter() {
             leader.transfer_leadership(environment, &mut self.node, &self.contacts, outputs);
         }
@@ -487,6 +488,13 @@ impl Replica {
             }
             // Its responses to heartbeats would keep a leader that can commit nothing. It still hears who leads.
             if environment.is_stalled() {
+                continue;
+            }
+            if matches!(
+                message.msg_type,
+                MessageType::MsgHeartbeat | MessageType::MsgAppend
+            ) && self.leader.as_ref().is_some_and(Leader::is_majority_silent)
+            {
                 continue;
             }
             let configuration = &self.node.get_state().configuration;

@@ -126,3 +126,48 @@ fn test_read_is_not_confirmed_by_responses_to_an_earlier_read() {
     cluster.run_ticks("abc", 3);
     assert_eq!(cluster.read_results.get(&second_id), Some(&false));
 }
+
+#[test]
+fn test_leader_that_only_sends_is_replaced_within_900_milliseconds() {
+    for (names, seed) in ["abc", "abcde"]
+        .into_iter()
+        .flat_map(|names| (0..20).map(move |seed| (names, seed)))
+    {
+        let mut cluster = Cluster::form_group(names, seed);
+        let mut duration = Duration::ZERO;
+        while cluster.find_leader(&names[1..]).is_none() {
+            duration += TICK;
+            assert!(
+                duration <= Duration::from_millis(900),
+                "{names}, seed {seed}"
+            );
+            // Appends restart the followers' election timeouts too.
+            cluster.stage_tip('a');
+            for name in names.chars() {
+                cluster.advance_clock(name, TICK);
+                cluster.deliver_matching(|packet| packet.to != 'a');
+            }
+        }
+    }
+}
+
+#[test]
+fn test_leader_keeps_its_term_if_all_responses_are_half_a_second_late() {
+    let mut cluster = Cluster::form_group("abc", 0);
+    let term = cluster.get_status('a').term;
+    let mut responses = std::collections::VecDeque::new();
+    for tick_index in 0..200 {
+        for name in "abc".chars() {
+            cluster.advance_clock(name, TICK);
+            cluster.deliver_matching(|packet| packet.to != 'a');
+        }
+        responses.push_back(std::mem::take(&mut cluster.network));
+        if tick_index >= 20 {
+            for packet in responses.pop_front().unwrap() {
+                cluster.deliver_packet(&packet);
+            }
+        }
+    }
+    assert_eq!(cluster.assert_progress("abc"), 'a');
+    assert_eq!(cluster.get_status('a').term, term);
+}

@@ -128,6 +128,7 @@ impl Branches {
                 .collect(),
             min_epoch: membership.get_min_epoch(),
             is_finalized: membership.is_finalized_at(Release::PREVIOUS),
+            limits_voters_by_site: membership.is_finalized(),
             ..weir_consensus::Membership::default()
         };
         for change in membership.list_hub_changes() {
