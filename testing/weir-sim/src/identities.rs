@@ -18,6 +18,8 @@ pub(crate) struct IdentityRouter {
     count: u32,
     /// The tokens under which each leaf was asked to write each artifact.
     writers: BTreeSet<(NodeIndex, Id, String)>,
+    /// The identity that each leaf was last asked to write each artifact as.
+    last_writers: BTreeMap<(NodeIndex, Id), Identity>,
     /// The token in the hello of each connection, by its number.
     tokens: BTreeMap<u64, String>,
     /// How many identities have yet to answer each wait for acknowledgements.
@@ -55,10 +57,17 @@ impl IdentityRouter {
         let identity = Identity(1 + (request_id % u64::from(self.count)) as u32);
         match &request {
             Request::Write { records } => {
-                let ids = records.records().iter().map(|record| record.id);
-                self.writers
-                    .extend(ids.map(|id| (node_index, id, get_token(identity))));
+                for record in records.records() {
+                    self.writers
+                        .insert((node_index, record.id, get_token(identity)));
+                    self.last_writers.insert((node_index, record.id), identity);
+                }
                 vec![(request_id, wrap(identity, request))]
+            }
+            Request::WaitUntilManifestAcknowledged { id }
+                if let Some(&writer) = self.last_writers.get(&(node_index, *id)) =>
+            {
+                vec![(request_id, wrap(writer, request))]
             }
             Request::WaitUntilAcknowledged | Request::WaitUntilManifestAcknowledged { .. } => {
                 self.pending_counts.insert(request_id, self.count as usize);

@@ -44,8 +44,9 @@ pub(crate) struct BranchChecker {
     /// By epoch, branch and source.
     landings: BTreeMap<(u64, String, Id), Landing>,
     /// The branch and source of each refusal as reverted work. The leader's tip may be unknown until later.
-    /// The flag says that the branch had no known tip, so that the landing would have protected it at one of its heads.
-    revert_refusals: Vec<(String, Id, bool)>,
+    /// If the branch had no known tip, the last element has its commits of that time, since the landing would have
+    /// protected it at one of them.
+    revert_refusals: Vec<(String, Id, Vec<Id>)>,
     pub cancellations: CancellationChecker,
 }
 
@@ -146,8 +147,12 @@ impl BranchChecker {
                         tip.is_none_or(|tip| cluster.model.find_merge_bases(tip, source).is_empty())
                     }
                     RefusalReason::RevertedWork => {
+                        let model = &cluster.model;
+                        let heads = model.list_manifests().filter(|&id| {
+                            tip.is_none() && model.get_manifest(id).header().branch == *branch
+                        });
                         self.revert_refusals
-                            .push((branch.to_owned(), source, tip.is_none()));
+                            .push((branch.to_owned(), source, heads.collect()));
                         true
                     }
                     RefusalReason::Abandoned => self.cancellations.is_closed(source),
@@ -239,18 +244,15 @@ impl BranchChecker {
 
     /// Checks that each source that was refused as reverted work continues a landing that a tip or first head has undone.
     pub(crate) fn check_revert_refusals(&self, model: &Model) -> CheckResult {
-        for (branch, source, was_unprotected) in &self.revert_refusals {
+        for (branch, source, heads) in &self.revert_refusals {
             let tips = self
                 .records
                 .get(branch)
                 .into_iter()
                 .flat_map(BTreeMap::values)
                 .filter_map(BranchRecord::get_tip);
-            let heads = model.list_manifests().filter(|&id| {
-                *was_unprotected && model.get_manifest(id).header().branch == *branch
-            });
             let tips: BTreeSet<Id> = tips
-                .chain(heads)
+                .chain(heads.iter().copied())
                 .flat_map(|tip| model.list_first_parents(tip))
                 .collect();
             require!(

@@ -175,6 +175,10 @@ pub(super) fn destroy_frame(
         return false;
     };
     let is_last = frames.last() == Some(&copies);
+    // A running node has recorded its last frame in `log-end`, unless an earlier fault has met that file.
+    let may_lack_end_marker = node.get_store().is_none()
+        || node.disk_faults.has_flipped_bit
+        || node.disk_faults.has_returned_error;
     node.disk.write_back();
     for (name, range) in <[_; 2]>::from(copies) {
         for offset in range {
@@ -198,7 +202,7 @@ pub(super) fn destroy_frame(
         }
     }
     let node = &mut cluster.nodes[node_index];
-    if is_last && !node.is_loss_evident() {
+    if is_last && may_lack_end_marker && !node.is_loss_evident() {
         cluster.push_observation(node_index, Observation::LastFrameLost);
     }
     true

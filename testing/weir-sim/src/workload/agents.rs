@@ -55,7 +55,7 @@ fn find_fork_point(cluster: &Cluster, store: &Store, head: Id) -> Id {
 
 /// Whether the leaf has lost a frame, and says so. It then refuses `weir push` and `weir pull`, and only `weir reclone`
 /// waits for the acknowledgement of the writes that survive.
-pub(super) fn reports_lost_frame(node: &Node) -> bool {
+fn reports_lost_frame(node: &Node) -> bool {
     node.disk_faults.has_lost_frame && node.get_state() == Some(NodeState::Recovering)
 }
 

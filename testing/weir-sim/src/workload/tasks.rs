@@ -12,7 +12,6 @@ use weir_protocol::{
 use weir_store::Store;
 use weir_sync::{Input, Request, Response, SyncError, Time};
 
-use super::agents::reports_lost_frame;
 use super::commit::{add_manifest, encode_record};
 use super::task_files::{
     SHARED_PATH, SLOT_COUNT, TASK_DIRECTORY, add_text, format_slots, read_slots,
@@ -432,16 +431,6 @@ impl Tasks {
             (Step::Land, Err(error))
                 if task.kind == LandingKind::Cancellation
                     && error.code == ErrorCode::UnsupportedVersion =>
-            {
-                self.retry_step(cluster, node_index, pending.task_index);
-                return Ok(());
-            }
-            // `IdentityRouter` sends the wait to every identity. One that has not written `task.source` waits for its
-            // whole outbox, which may include the lost frame.
-            (Step::AwaitAcknowledgement, Err(error))
-                if error.code == ErrorCode::DamagedWrite
-                    && cluster.scenario.identity_count > 0
-                    && reports_lost_frame(&cluster.nodes[node_index]) =>
             {
                 self.retry_step(cluster, node_index, pending.task_index);
                 return Ok(());

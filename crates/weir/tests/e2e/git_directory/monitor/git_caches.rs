@@ -226,7 +226,7 @@ fn new_file_under_a_mount_in_a_mounted_tree_is_listed_without_the_hook() {
     });
     fs::create_dir(fixture.cluster.get_root().join("volume")).unwrap();
     // On a loaded machine, the two changes of the directory may fall into different seconds.
-    for attempt in 0..3 {
+    for attempt in 0..20 {
         let script = format!(
             r#"mount --bind ../volume c
             git() {{ command git -c core.fsmonitor=false "$@"; }}
