@@ -51,9 +51,29 @@ Beyond the documented limits for copies, the index can find one that the walk mi
 The first version read outlines, to spare reading large landings. An outline has no extensions. On a finalized hub the index then took a first tip's source for a mainline commit, so a repeated landing named the wrong id.
 The simulator found that within 20 minutes. The seeded test had no finalized store, and now has one for half of its seeds. The index reads each manifest whose time is a whole second once.
 
+## Result
+
+Three hubs with 1,001,000 landings of `build-history` got 100 tasks over HTTP, in three rounds that alternated between the two ages. Each task adds one file. No hub had over 120 MB afterwards.
+
+| CPU time of the three hubs together, ms | Forked about 100 landings ago | About 1,000,000 |
+|---|---|---|
+| Its push | 4.1 to 5.4 | 4.5 to 4.9 |
+| Its merge base with the tip | 0.44 to 0.50 | 0.42 to 0.48 |
+| Its landing | 9.1 to 10.9 | 9.2 to 10.7 |
+
 ## Cost
 
-Labelling took 15 µs for each manifest: 7.5 s for 500,006. A node that upgrades does that once, on one core, and answers by the walk meanwhile. Each landing then starts one small job on each hub and full leaf.
+Labelling took 15 µs for each manifest: 7.5 s for 500,006, and 88 s for a million landings with 5 million manifests. A node that upgrades does that once, on one core, and answers by the walk meanwhile. Each landing then starts one small job on each hub and full leaf.
+
+| Three alternating runs on one machine, ms | Before | After |
+|---|---|---|
+| The handoff's p50, with `fleet local --shared --machines 4 --hubs 5 --files 20000` for 25 s | 69, 190, 90 | 83, 91, 90 |
+| Its p99 | 123, 368, 148 | 150, 303, 152 |
+| A landing's p50 | 6.5, 23.7, 7.7 | 7.5, 8.8, 8.2 |
+| A repeated `heads --open --path FILE` of 3,000 tasks, on a full leaf | 41, 53, 49 | 63, 91, 64 |
+| The same through a hub | 41, 69, 53 | 74, 91, 92 |
+
+The host withheld CPU time in most of these runs, so they show no cost to the handoff, and would not show one of 20%. `heads --path` is about half slower, since it reads labels where it had a warm set in memory.
 
 ## What still grows
 
