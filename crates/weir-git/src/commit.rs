@@ -228,6 +228,11 @@ pub(crate) fn is_imported(header: &ManifestHeader) -> bool {
     header.extensions.contains_key(HEADERS_EXTENSION)
 }
 
+/// Returns whether an import or a git push wrote the manifest with `header`.
+pub(crate) fn is_from_git(header: &ManifestHeader) -> bool {
+    is_imported(header) || header.extensions.contains_key(REF_EXTENSION)
+}
+
 /// As [`History::skip_ref_manifests`], with this crate's error.
 pub fn skip_ref_manifests(history: &History, id: Id) -> Result<Id> {
     Ok(history.skip_ref_manifests(id)?)

@@ -69,6 +69,11 @@ pub enum GitError {
         /// The commit.
         id: Id,
     },
+    /// The commit of this ref is outside a scoped leaf's scope, and the hubs' answer does not identify its manifest.
+    #[error(
+        "the commit of {0} is outside this leaf's scope, and cannot be identified without its history"
+    )]
+    RefOutsideScope(String),
     /// The git repository exists, and does not have this hash function.
     #[error("the git repository exists, and its object format is not {0}")]
     OtherObjectFormat(&'static str),

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bstr::ByteSlice;
+use parking_lot::{RwLock, RwLockWriteGuard};
 use redb::{
     Builder, ConcurrencyMode, Database, DatabaseError, ReadOnlyDatabase, ReadTransaction,
     ReadableDatabase, StorageError, TableDefinition, TableError,
@@ -41,13 +42,15 @@ pub(crate) struct ExportedCommit {
 
 pub(crate) struct IdMap {
     path: PathBuf,
-    handle: Handle,
+    handle: RwLock<Handle>,
 }
 
 enum Handle {
     Writable(Database),
     ReadOnly(ReadOnlyDatabase),
     Absent,
+    /// A writable database that the next access opens again. After an I/O error, redb refuses every transaction.
+    Closed,
 }
 
 impl IdMap {
@@ -60,7 +63,10 @@ impl IdMap {
             result = create_builder().create(&path);
         }
         let handle = Handle::Writable(result.map_err(|error| convert_error(&path, error.into()))?);
-        Ok(Self { path, handle })
+        Ok(Self {
+            path,
+            handle: handle.into(),
+        })
     }
 
     /// Changes no file. A map that cannot be opened counts as empty.
@@ -69,7 +75,10 @@ impl IdMap {
         let handle = create_builder()
             .open_read_only(&path)
             .map_or(Handle::Absent, Handle::ReadOnly);
-        Self { path, handle }
+        Self {
+            path,
+            handle: handle.into(),
+        }
     }
 
     /// Returns the git directory that has the map.
@@ -107,10 +116,10 @@ impl IdMap {
 
     /// Records the commit of each manifest in `entries`.
     pub(crate) fn insert_commits(&self, entries: &[(Id, ExportedCommit)]) -> Result<()> {
-        let Handle::Writable(database) = &self.handle else {
-            unreachable!("the id map was opened for reading")
-        };
-        let write_entries = || -> Result<(), redb::Error> {
+        self.use_handle(|handle| {
+            let Handle::Writable(database) = handle else {
+                unreachable!("the id map was opened for reading")
+            };
             let transaction = database.begin_write()?;
             {
                 let mut commits = transaction.open_table(COMMITS_TABLE)?;
@@ -121,23 +130,43 @@ impl IdMap {
                 }
             }
             Ok(transaction.commit()?)
-        };
-        write_entries().map_err(|error| convert_error(&self.path, error))
+        })
     }
 
     fn read_entry<T>(
         &self,
         read: impl FnOnce(ReadTransaction) -> Result<Option<T>, TableError>,
     ) -> Result<Option<T>> {
-        let transaction = match &self.handle {
-            Handle::Writable(database) => database.begin_read(),
-            Handle::ReadOnly(database) => database.begin_read(),
-            Handle::Absent => return Ok(None),
-        };
-        match read(transaction.map_err(|error| convert_error(&self.path, error.into()))?) {
-            Err(TableError::TableDoesNotExist(_)) => Ok(None),
-            result => result.map_err(|error| convert_error(&self.path, error.into())),
+        self.use_handle(|handle| {
+            let transaction = match handle {
+                Handle::Writable(database) => database.begin_read()?,
+                Handle::ReadOnly(database) => database.begin_read()?,
+                Handle::Absent | Handle::Closed => return Ok(None),
+            };
+            match read(transaction) {
+                Err(TableError::TableDoesNotExist(_)) => Ok(None),
+                result => Ok(result?),
+            }
+        })
+    }
+
+    /// Calls `access` with a handle that is not closed, and closes a writable one if that fails.
+    fn use_handle<T>(&self, access: impl FnOnce(&Handle) -> Result<T, redb::Error>) -> Result<T> {
+        let mut handle = self.handle.read();
+        if matches!(*handle, Handle::Closed) {
+            drop(handle);
+            let mut new_handle = self.handle.write();
+            if matches!(*new_handle, Handle::Closed) {
+                *new_handle = Self::open(self.get_git_directory())?.handle.into_inner();
+            }
+            handle = RwLockWriteGuard::downgrade(new_handle);
         }
+        let result = access(&handle);
+        if result.is_err() && matches!(*handle, Handle::Writable(_)) {
+            drop(handle);
+            *self.handle.write() = Handle::Closed;
+        }
+        result.map_err(|error| convert_error(&self.path, error))
     }
 }
 

@@ -13,6 +13,7 @@ mod import;
 mod lfs;
 mod lfs_rules;
 mod lfs_uploads;
+mod merged_branches;
 mod mirror;
 mod process;
 mod ref_manifests;
@@ -37,8 +38,8 @@ pub use self::import::{
 };
 pub use self::lfs::{LfsStore, Pointer as LfsPointer};
 pub use self::mirror::{
-    FetchRequest, ImportedPush, Mirror, PushRequest, PushedObjects, RefChange, RefOutcome,
-    RefUpdate, Service,
+    FetchRequest, ImportedPush, Mirror, PushOrder, PushRequest, PushedObjects, RefChange,
+    RefOutcome, RefUpdate, Service,
 };
 pub use self::tags::write_tag_objects;
 pub use self::warning::{Warning, WarningKind};

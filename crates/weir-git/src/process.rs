@@ -85,6 +85,8 @@ impl GitRepository<'_> {
             .args(["--no-replace-objects", "-c", "core.ignorecase=false"])
             // The caller has named the repository, which `explicit` asks for.
             .args(["-c", "safe.bareRepository=all"])
+            // git keeps several smaller files in memory at a time, and streams larger ones. Its default is 512 MiB.
+            .args(["-c", "core.bigFileThreshold=32m"])
             .args(arguments)
             .current_dir(&path);
         Ok(command)

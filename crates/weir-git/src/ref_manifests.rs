@@ -1,12 +1,12 @@
 //! Manifests that only give a branch a head, or close one, since a git ref moves without a commit.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use weir_format::{Id, LandingNumber, Manifest, ManifestHeader};
 use weir_history::{DELETED_REF_VALUE, RecordSink, Tree};
 use weir_protocol::BranchRecord;
 
-use crate::commit::{REF_EXTENSION, is_imported};
+use crate::commit::{REF_EXTENSION, is_from_git};
 use crate::export::find_landed_source;
 use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
 
@@ -39,11 +39,13 @@ enum RefAction {
 impl RefManifestWriter<'_> {
     /// Gives `branch` a manifest at the commit `tip` and returns it, and closes the older heads that `tip` descends
     /// from. Any other head stays open: it is work that git lacks. So does the tip in the branch's `record`.
+    /// `merge_closing_ids` is that of [`crate::ImportMatches`].
     pub(crate) fn advance_branch(
         &self,
         branch: &str,
         tip: Id,
         record: Option<&BranchRecord>,
+        merge_closing_ids: &BTreeSet<Id>,
         warnings: &mut impl Extend<Warning>,
     ) -> Result<Id> {
         let history = self.bridge.history;
@@ -64,8 +66,12 @@ impl RefManifestWriter<'_> {
         {
             if let Some(head) = self.find_open_head(branch, tip)? {
                 id = head;
-            } else if self.was_moved_by_git(branch, id, heads.iter().map(|head| head.id))?
-                && !self.has_landed_descendant(branch, tip)?
+            } else if self.was_moved_by_git(
+                branch,
+                id,
+                heads.iter().map(|head| head.id),
+                merge_closing_ids,
+            )? && !self.has_landed_descendant(branch, tip)?
             {
                 let pointer =
                     self.build_new_pointer(&tree, branch, RefAction::Point, get_time(&tree))?;
@@ -115,13 +121,14 @@ impl RefManifestWriter<'_> {
         Ok(None)
     }
 
-    /// Returns whether the former head `id` was retired only by what imports and git pushes wrote. If a commit, a
-    /// landing or `weir close` continues it or a pointer to it, or closes a descendant, git is merely behind.
+    /// Returns whether the former head `id` was retired only by what imports and git pushes wrote. If a commit,
+    /// `weir land` or `weir close` continues it or a pointer to it, or closes a descendant, git is merely behind.
     fn was_moved_by_git(
         &self,
         branch: &str,
         id: Id,
         heads: impl Iterator<Item = Id>,
+        merge_closing_ids: &BTreeSet<Id>,
     ) -> Result<bool> {
         let history = self.bridge.history;
         let commit = skip_ref_manifests(history, id)?;
@@ -136,7 +143,7 @@ impl RefManifestWriter<'_> {
             if header.branch != branch {
                 continue;
             }
-            if !is_imported(header) && !header.extensions.contains_key(REF_EXTENSION) {
+            if !is_from_git(header) && !merge_closing_ids.contains(&current_id) {
                 if header.closed
                     && history.find_independent_heads(&[current_id, commit])? == [current_id]
                 {
@@ -220,13 +227,14 @@ impl RefManifestWriter<'_> {
 
     /// Returns the manifests after which the name of `branch` means the commit of `tip`, whatever its ancestry, and
     /// `old_head` is not open. They follow `new_commits`, those on `branch` that are not stored yet. Any other head
-    /// stays open: it is work that git was not shown.
+    /// stays open: it is work that git was not shown. The new head is newer than `expired_time`.
     pub(crate) fn plan_update(
         &self,
         branch: &str,
         old_head: Option<Id>,
         tip: &Tree,
         new_commits: &[&Manifest],
+        expired_time: Option<i64>,
     ) -> Result<HeadChange> {
         let tip_id = tip.layers()[0].id();
         let retired_ids: HashSet<&Id> = new_commits
@@ -252,7 +260,9 @@ impl RefManifestWriter<'_> {
 
         let mut action = RefAction::Point;
         let deletion_time = self.find_later_deletion_time(branch, tip)?;
-        let order = deletion_time.map(|time| (time, Id([u8::MAX; 32])));
+        let order = deletion_time
+            .max(expired_time)
+            .map(|time| (time, Id([u8::MAX; 32])));
         if order > newest_other {
             (newest_other, action) = (order, RefAction::PointWithAuthor);
         }
@@ -312,6 +322,15 @@ impl RefManifestWriter<'_> {
             }
             time_microseconds += 1;
         }
+    }
+
+    /// Returns the manifest that closes the commit of `tree` if only the tag `name` has given it a branch, since that is no task.
+    pub(crate) fn plan_tag_closing(&self, name: &str, tree: &Tree) -> Result<Option<Manifest>> {
+        let header = get_header(tree);
+        if header.branch.strip_prefix("tags/") != Some(name) || !is_from_git(header) {
+            return Ok(None);
+        }
+        build_manifest(tree, &header.branch, RefAction::Replace, get_time(tree)).map(Some)
     }
 
     pub(crate) fn build_closing_manifest(&self, head: Id, branch: &str) -> Result<Manifest> {

@@ -54,7 +54,9 @@ pub(crate) struct SourceState {
     pub(crate) id: Id,
     pub(crate) branch: String,
     pub(crate) has_child: bool,
-    /// Whether the limits of the request's token allow closing it.
+    /// Whether an import or a git push wrote it, on another branch than the landing's.
+    pub(crate) is_from_git: bool,
+    /// Whether the request, with the limits of its token, may close it.
     pub(crate) may_close: bool,
 }
 

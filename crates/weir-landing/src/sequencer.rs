@@ -24,7 +24,7 @@ use crate::job::JobContext;
 use crate::landing::{Landing, Requester, validate_new_files};
 use crate::limits::has_confined_pusher;
 use crate::policy::{apply_pause_request, enforce_policy, list_ancestors};
-use crate::tip::Tip;
+use crate::tip::{Tip, is_from_git};
 use crate::view::ProposalView;
 use crate::{CompanionChange, LedgerHeads, Proposal};
 
@@ -368,10 +368,15 @@ impl Sequencer {
             landing.refuse_confined_pusher(&self.membership)?;
         }
         let source_branch = self.context.read_info(landing.source)?.branch;
+        let is_from_git = source_branch != self.branch
+            && is_from_git(self.context.history.read_manifest(landing.source)?.header());
+        // `git push origin NAME:main` does not end the branch NAME.
+        let is_kept_by_git = is_from_git && landing.kind == LandingKind::Implied;
         let source_state = SourceState {
             id: landing.source,
+            is_from_git,
             may_close: !run.is_finalized_at_0_7
-                || landing.authorize(Action::Close(&source_branch)).is_ok(),
+                || !is_kept_by_git && landing.authorize(Action::Close(&source_branch)).is_ok(),
             branch: source_branch,
             has_child: !self.context.store.is_head(landing.source)?,
         };

@@ -9,7 +9,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use weir_format::limits::MAX_FETCH_REFERENCE_COUNT;
 use weir_format::limits::MAX_FRAME_BYTES;
 use weir_format::{Id, Lane, Record, Reference, VersionVector, encode_records};
-use weir_protocol::{BranchMessage, BranchRequest, BranchResponse};
+use weir_protocol::{BranchMessage, BranchRequest, BranchResponse, Capabilities, SyncError};
 use weir_sync::{Hello, HubAddress, Message, NodeState};
 
 use crate::config::ClientConfig;
@@ -24,6 +24,8 @@ pub struct WireClient {
     pub sender: WireSender,
     /// The receiving half.
     pub receiver: WireReceiver,
+    /// Those of the hub, once it has answered a hello.
+    capabilities: Capabilities,
 }
 
 /// The sending half of a [`WireClient`].
@@ -46,6 +48,7 @@ impl WireClient {
         client.sender.send(&Message::Hello(hello)).await?;
         loop {
             if let Message::Welcome(welcome) = client.receiver.receive().await? {
+                client.capabilities = welcome.capabilities;
                 return Ok((client, welcome.state));
             }
         }
@@ -69,6 +72,7 @@ impl WireClient {
         Self {
             sender: WireSender(write_half),
             receiver: WireReceiver(FrameReader::new(read_half)),
+            capabilities: Capabilities::SUPPORTED,
         }
     }
 
@@ -77,6 +81,9 @@ impl WireClient {
         &mut self,
         mut request: BranchRequest,
     ) -> Result<BranchResponse, NodeError> {
+        if !(self.capabilities).contains(request.get_required_capabilities()) {
+            return Err(SyncError::not_finalized("this request").into());
+        }
         loop {
             match self.send_branch_request(request.clone()).await? {
                 BranchResponse::Fence(fence) => request.set_fence(fence),

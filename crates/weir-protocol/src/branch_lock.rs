@@ -4,7 +4,7 @@ use weir_format::codec::{Reader, write_bytes};
 use weir_format::{FormatError, Id};
 
 use crate::branch::{make_tag_error, read_branch};
-use crate::codec::{read_choice, read_list, read_option, write_list, write_option};
+use crate::codec::{read_list, read_option, write_list, write_option};
 use crate::{Action, SyncError, Token};
 
 /// Another owner may take a lock this long after it was acquired or last renewed.
@@ -12,18 +12,19 @@ pub const LOCK_LEASE_SECONDS: u64 = 20;
 /// The most branches in one [`LockRequest`]. Their entries fit in one ledger page.
 pub const MAX_LOCK_BRANCH_COUNT: usize = 512;
 
-/// What a [`LockRequest`] does. The discriminants are part of the wire format.
+/// What a [`LockRequest`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u8)]
 pub enum LockAction {
     /// Takes the locks, unless another owner holds one.
-    Acquire = 0,
+    Acquire,
     /// Extends the lease, unless another owner has acquired one of the locks since.
-    Renew = 1,
+    Renew,
     /// Frees the locks, on the same condition.
-    Release = 2,
+    Release,
     /// Changes no lock, and numbers the deletions that the owner is about to write.
-    AllocateNumber = 3,
+    AllocateNumber,
+    /// As `Renew`, and records the time of the newest manifest that the owner is about to write, in microseconds.
+    ReserveTime(i64),
 }
 
 /// Applies an action to the locks of all its branches, or of none.
@@ -48,6 +49,9 @@ pub enum LockOutcome {
     Protected(String),
     /// Answers [`LockAction::AllocateNumber`].
     Numbered(weir_format::LandingNumber),
+    /// Answers [`LockAction::ReserveTime`] with the newest time that an earlier owner reserved and did not release. Its
+    /// manifests may still arrive, so only a newer head keeps the branch's name.
+    Reserved(Option<i64>),
 }
 
 impl LockRequest {
@@ -73,7 +77,16 @@ impl LockRequest {
 
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.owner.to_le_bytes());
-        output.push(self.action as u8);
+        match self.action {
+            LockAction::Acquire => output.push(0),
+            LockAction::Renew => output.push(1),
+            LockAction::Release => output.push(2),
+            LockAction::AllocateNumber => output.push(3),
+            LockAction::ReserveTime(time) => {
+                output.push(4);
+                output.extend(time.to_le_bytes());
+            }
+        }
         write_list(output, &self.branches, |output, (branch, head)| {
             write_bytes(output, branch.as_bytes());
             write_option(output, *head, |head, output| output.extend(head.0));
@@ -82,13 +95,14 @@ impl LockRequest {
 
     pub(crate) fn read_from(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
         let owner = u64::from_le_bytes(reader.read_array("lock owner")?);
-        let actions = [
-            LockAction::Acquire,
-            LockAction::Renew,
-            LockAction::Release,
-            LockAction::AllocateNumber,
-        ];
-        let action = read_choice(reader, "lock action", &actions)?;
+        let action = match reader.read_byte("lock action")? {
+            0 => LockAction::Acquire,
+            1 => LockAction::Renew,
+            2 => LockAction::Release,
+            3 => LockAction::AllocateNumber,
+            4 => LockAction::ReserveTime(read_time(reader)?),
+            tag => return Err(make_tag_error("lock action", tag)),
+        };
         let branches = read_list(reader, |reader| {
             let branch = read_branch(reader)?;
             Ok((
@@ -124,6 +138,12 @@ impl LockOutcome {
                 output.push(3);
                 number.write_to(output);
             }
+            Self::Reserved(time) => {
+                output.push(4);
+                write_option(output, *time, |time, output| {
+                    output.extend(time.to_le_bytes())
+                });
+            }
             Self::Protected(branch) => {
                 output.push(2);
                 write_bytes(output, branch.as_bytes());
@@ -137,7 +157,12 @@ impl LockOutcome {
             1 => read_branch(reader).map(Self::Taken),
             2 => read_branch(reader).map(Self::Protected),
             3 => weir_format::LandingNumber::read_from(reader).map(Self::Numbered),
+            4 => read_option(reader, read_time).map(Self::Reserved),
             tag => Err(make_tag_error("lock outcome", tag)),
         }
     }
+}
+
+fn read_time(reader: &mut Reader<'_>) -> Result<i64, FormatError> {
+    reader.read_array("reserved time").map(i64::from_le_bytes)
 }

@@ -214,6 +214,7 @@ impl BranchRequest {
             Self::Lock(request) => match request.action {
                 LockAction::Acquire | LockAction::Renew | LockAction::Release => Capabilities::NONE,
                 LockAction::AllocateNumber => Capabilities::RELEASE_0_6,
+                LockAction::ReserveTime(_) => Capabilities::RELEASE_0_7,
             },
             Self::SetCheck(_, result) => result.get_required_capabilities(),
             Self::SetProtection { policy, .. } => {
@@ -255,6 +256,7 @@ impl BranchResponse {
             )
             | Self::Fence(_) => Capabilities::NONE,
             Self::Lock(LockOutcome::Numbered(_)) => Capabilities::RELEASE_0_6,
+            Self::Lock(LockOutcome::Reserved(_)) => Capabilities::RELEASE_0_7,
         }
     }
 }

@@ -6,7 +6,7 @@ use weir_format::limits::MAX_BRANCH_BYTES;
 use weir_format::{Id, validate_branch};
 use weir_history::RecordSink;
 
-use super::{ImportOptions, ImportedBranch, ParsedStream, Revision};
+use super::{ImportOptions, ImportReport, ImportedBranch, ParsedStream, Revision};
 use crate::ref_manifests::RefManifestWriter;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
@@ -123,6 +123,7 @@ pub(super) fn assign_branches(
 pub(super) fn update_heads(
     bridge: &Bridge<'_>,
     tips: BTreeMap<String, Id>,
+    merge_closing_ids: &BTreeSet<Id>,
     sink: &dyn RecordSink,
     warnings: &mut BTreeSet<Warning>,
 ) -> Result<Vec<ImportedBranch>> {
@@ -131,9 +132,30 @@ pub(super) fn update_heads(
     let mut branches = Vec::new();
     for (branch, tip) in tips {
         let record = records.iter().find(|record| record.branch == branch);
-        let id = writer.advance_branch(&branch, tip, record, warnings)?;
+        let id = writer.advance_branch(&branch, tip, record, merge_closing_ids, warnings)?;
         branches.push(ImportedBranch { branch, id });
     }
     sink.flush()?;
     Ok(branches)
+}
+
+/// Closes each head that only one of the tags of `report` has put on a branch.
+pub(super) fn close_tag_heads(
+    bridge: &Bridge<'_>,
+    report: &ImportReport,
+    sink: &dyn RecordSink,
+) -> Result<()> {
+    let writer = RefManifestWriter { bridge, sink };
+    let heads = bridge.store.list_open_heads("tags/", usize::MAX)?;
+    let mut head_ids = BTreeSet::from_iter(heads.iter().map(|head| head.id));
+    for branch in &report.branches {
+        head_ids.remove(&branch.id);
+    }
+    for tag in report.tags.iter().filter(|tag| head_ids.contains(&tag.id)) {
+        let tree = bridge.history.load_tree(tag.id)?;
+        if let Some(manifest) = writer.plan_tag_closing(&tag.name, &tree)? {
+            sink.write_manifest(&manifest)?;
+        }
+    }
+    Ok(sink.flush()?)
 }

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Kind, Manifest};
-use weir_history::History;
+use weir_history::{History, MAX_COMPARED_CLOSED_HEAD_COUNT};
 
+use super::last_import::find_last_import;
 use super::manifests::build_time_query;
 use super::{Commit, ImportOptions};
-use crate::commit::{CommitText, REF_EXTENSION, is_imported};
+use crate::commit::CommitText;
+use crate::existing::ExistingCommits;
 use crate::{Bridge, Catalog, GitError, Result, TimeQuery, skip_ref_manifests};
 
 /// These keep the JSON of a query under 1 MiB.
@@ -35,6 +37,9 @@ pub struct ImportMatches {
     pub ids: BTreeSet<Id>,
     /// For each protected branch, the git commits that it was last imported or pushed at.
     pub last_imports: BTreeMap<String, Vec<Id>>,
+    /// The manifests that close a commit from git on one of the branches, only because a landing's source descends from it.
+    #[serde(default)]
+    pub merge_closing_ids: BTreeSet<Id>,
 }
 
 /// Answers a query for the whole repository, and makes the manifests of the answer visible.
@@ -74,32 +79,19 @@ pub fn match_import(
             matches.last_imports.insert(record.branch, vec![id]);
         }
     }
-    Ok(matches)
-}
-
-/// Returns the newest git commit that came to `branch` from a git branch of that name.
-fn find_last_import(history: &History, branch: &str, tip: Id) -> Result<Option<Id>> {
-    let is_from_git = |manifest: &Manifest| {
-        let header = manifest.header();
-        header.branch == branch
-            && (is_imported(header) || header.extensions.contains_key(REF_EXTENSION))
-    };
-    let mut next_id = Some(tip);
-    while let Some(id) = next_id {
-        let manifest = history.read_manifest(id)?;
-        let header = manifest.header();
-        let source = match header.parents.last() {
-            Some(&source) if header.get_landing_term().is_some() => {
-                history.read_manifest(source)?
-            }
-            _ => manifest.clone(),
-        };
-        if is_from_git(&source) {
-            return skip_ref_manifests(history, source.id()).map(Some);
-        }
-        next_id = history.find_first_parent(header)?;
+    let mut closed_ids = Vec::new();
+    for branch in &query.branches {
+        let heads = catalog.list_heads(Some(branch), false)?.into_iter();
+        let ids = heads.filter(|head| head.closed).map(|head| head.id);
+        closed_ids.extend(ids.take(MAX_COMPARED_CLOSED_HEAD_COUNT));
     }
-    Ok(None)
+    let bridge = Bridge {
+        store: catalog,
+        history,
+        report_progress: &|_| Ok(()),
+    };
+    matches.merge_closing_ids = bridge.select_merge_closings(closed_ids)?;
+    Ok(matches)
 }
 
 fn make_commit_key(text: &CommitText) -> (i64, u32) {
@@ -113,15 +105,15 @@ fn make_commit_key(text: &CommitText) -> (i64, u32) {
     )
 }
 
-/// Makes visible each manifest that one of `commits` may be, and returns [`ImportMatches::last_imports`] of `branches`.
+/// Makes visible each manifest that one of `commits` may be, and returns the matches of `branches`.
 pub(super) fn fetch_matches<'a>(
     commits: &[Commit],
     branches: impl Iterator<Item = &'a String>,
     options: &ImportOptions<'_>,
-) -> Result<BTreeMap<String, Vec<Id>>> {
-    let mut last_imports = BTreeMap::new();
+) -> Result<ImportMatches> {
+    let mut matches = ImportMatches::default();
     let Some(matcher) = options.matcher else {
-        return Ok(last_imports);
+        return Ok(matches);
     };
     let ancestors = Some(build_time_query(commits).ancestors)
         .filter(|ancestors| ancestors.len() <= MAX_QUERY_ANCESTOR_COUNT)
@@ -136,15 +128,39 @@ pub(super) fn fetch_matches<'a>(
             ..ImportQuery::default()
         })?;
     }
-    let branches = Vec::from_iter(branches.filter(|_| !options.allow_divergence).cloned());
+    let branches = Vec::from_iter(branches.cloned());
     for branches in branches.chunks(MAX_QUERY_BRANCH_COUNT) {
         let query = ImportQuery {
             branches: branches.iter().cloned().collect(),
             ..ImportQuery::default()
         };
-        last_imports.extend(matcher(query)?.last_imports);
+        let answer = matcher(query)?;
+        matches.last_imports.extend(answer.last_imports);
+        matches.merge_closing_ids.extend(answer.merge_closing_ids);
     }
-    Ok(last_imports)
+    Ok(matches)
+}
+
+/// Makes visible each manifest that has one of the `texts`, and loads those.
+pub(super) fn fetch_commits_by_text<'a>(
+    bridge: &Bridge<'_>,
+    texts: impl Iterator<Item = &'a CommitText>,
+    options: &ImportOptions<'_>,
+) -> Result<ExistingCommits> {
+    let keys = Vec::from_iter(texts.map(make_commit_key));
+    if let Some(matcher) = options.matcher {
+        for keys in keys.chunks(MAX_QUERY_COMMIT_COUNT) {
+            matcher(ImportQuery {
+                commits: keys.iter().copied().collect(),
+                ..ImportQuery::default()
+            })?;
+        }
+    }
+    let query = TimeQuery {
+        seconds: keys.iter().map(|&(seconds, _)| seconds).collect(),
+        ..TimeQuery::default()
+    };
+    ExistingCommits::load(bridge, &query)
 }
 
 /// Fails unless `tip` of `branch`, which may be one of `new_manifests`, descends from each of `last_imports`.

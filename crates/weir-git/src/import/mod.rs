@@ -4,6 +4,7 @@
 mod blobs;
 mod branches;
 mod commit_graph;
+mod last_import;
 mod manifests;
 mod matches;
 mod parser;
@@ -161,7 +162,7 @@ impl Bridge<'_> {
         options: &ImportOptions,
     ) -> Result<PreparedCommits> {
         let plan = branches::assign_branches(&mut stream, options)?;
-        let last_imports = matches::fetch_matches(&stream.commits, plan.tips.keys(), options)?;
+        let matches = matches::fetch_matches(&stream.commits, plan.tips.keys(), options)?;
         let built =
             manifests::build_manifests(self, repository, &mut stream, &plan.commit_branches)?;
         if let Some(path) = built
@@ -198,8 +199,10 @@ impl Bridge<'_> {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,
         };
-        for (branch, ids) in &last_imports {
-            if let Some(&tip) = plan.tips.get(branch) {
+        for (branch, ids) in &matches.last_imports {
+            if let Some(&tip) = plan.tips.get(branch)
+                && !options.allow_divergence
+            {
                 matches::check_descent(self, branch, get_id(tip), &built.new_manifests, ids)?;
             }
         }
@@ -217,6 +220,7 @@ impl Bridge<'_> {
                 .map(|(name, target)| (name, target.map(get_id)))
                 .collect(),
             annotations: stream.annotations,
+            merge_closing_ids: matches.merge_closing_ids,
             warnings: stream.warnings,
         };
         Ok(PreparedCommits {
@@ -261,6 +265,7 @@ pub(crate) struct StoredCommits {
     existing_count: usize,
     /// The commit of each git branch, by its name in weir.
     tips: BTreeMap<String, Id>,
+    merge_closing_ids: BTreeSet<Id>,
     /// The commit of each ref, if it names one.
     pub refs: BTreeMap<String, Option<Id>>,
     pub annotations: HashMap<String, Vec<u8>>,
@@ -284,6 +289,7 @@ impl StoredCommits {
             branches: branches::update_heads(
                 bridge,
                 std::mem::take(&mut self.tips),
+                &self.merge_closing_ids,
                 sink,
                 &mut self.warnings,
             )?,
@@ -323,6 +329,7 @@ impl StoredCommits {
                     .insert(Warning::new(WarningKind::Ref, ref_name, message));
             }
         }
+        branches::close_tag_heads(bridge, &report, sink)?;
         report.warnings = summarize_skipped_refs(self.warnings);
         Ok(report)
     }

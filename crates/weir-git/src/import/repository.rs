@@ -8,9 +8,11 @@ use weir_format::limits::MAX_TAG_ANNOTATION_BYTES;
 use weir_history::RecordSink;
 
 use super::commit_graph::{CommitGraph, GraphLoader};
+use super::matches::fetch_commits_by_text;
 use super::parser::{Parser, StreamSource, decode_ref_name};
 use super::shallow::connect_shallow_commits;
 use super::{ImportOptions, ImportReport, ParsedStream, PreparedCommits, Revision};
+use crate::commit::CommitText;
 use crate::id_map::IdMap;
 use crate::lfs::LfsStore;
 use crate::process::{GitRepository, join_lines};
@@ -114,8 +116,9 @@ impl RepositoryImporter<'_> {
             .iter()
             .filter_map(|git_ref| git_ref.commit_id.clone())
             .collect();
-        let graph =
+        let mut graph =
             GraphLoader::new(&self.bridge, &self.repository, self.id_map).load_graph(&tips)?;
+        self.fetch_commits_outside_scope(&refs, &mut graph, options)?;
 
         let mut stream = self.read_new_commits(&graph, &refs, options)?;
         for &id in graph.known_ids.values() {
@@ -151,8 +154,7 @@ impl RepositoryImporter<'_> {
             } else if graph.new_commits.contains_key(&git_id) {
                 return Err(make_race_error(&git_id));
             } else {
-                let message =
-                    "not kept: its commit was imported before, and is outside this leaf's scope";
+                let message = "not compared with the tag that weir has: its commit is outside this leaf's scope";
                 stream
                     .warnings
                     .insert(Warning::new(WarningKind::Ref, name, message));
@@ -167,6 +169,45 @@ impl RepositoryImporter<'_> {
         prepared.commits.existing_count += graph.known_ids.len();
         prepared.existing_ids.extend(graph.known_ids);
         Ok(prepared)
+    }
+
+    /// Adds the commits of `refs` that the hubs have and a scoped leaf lacks to `graph`. A tag never moves, so one that
+    /// weir has needs no commit.
+    fn fetch_commits_outside_scope(
+        &self,
+        refs: &[GitRef],
+        graph: &mut CommitGraph,
+        options: &ImportOptions,
+    ) -> Result<()> {
+        let mut absent_refs = Vec::from_iter(refs.iter().filter_map(|git_ref| {
+            let git_id = git_ref.commit_id.as_ref()?;
+            (!graph.known_ids.contains_key(git_id) && !graph.new_commits.contains_key(git_id))
+                .then_some((&git_ref.name, git_id))
+        }));
+        if absent_refs.is_empty() {
+            return Ok(());
+        }
+        let tags = self.bridge.store.list_tags()?.into_iter();
+        let tag_names = BTreeSet::from_iter(tags.map(|tag| format!("{TAG_PREFIX}{}", tag.name)));
+        absent_refs.retain(|(name, _)| !tag_names.contains(*name));
+        let git_ids = Vec::from_iter(absent_refs.iter().map(|&(_, git_id)| git_id.clone()));
+        let mut texts = HashMap::new();
+        self.repository
+            .read_objects(&join_lines(&git_ids), |git_id, object| {
+                texts.insert(git_id.to_owned(), CommitText::parse_object(&object));
+                Ok(())
+            })?;
+        let existing = fetch_commits_by_text(&self.bridge, texts.values(), options)?;
+        let imported_ids = self.bridge.store.find_imported(&git_ids)?;
+        for ((name, git_id), imported_id) in absent_refs.into_iter().zip(imported_ids) {
+            // The commit is an ancestor of a stored one. So if only one manifest has its text, that is the commit.
+            let id = match (imported_id, existing.find_by_text(&texts[git_id])) {
+                (Some(id), _) | (None, &[id]) => id,
+                _ => return Err(GitError::RefOutsideScope(name.clone())),
+            };
+            graph.known_ids.insert(git_id.clone(), id);
+        }
+        Ok(())
     }
 
     fn read_annotations(&self, refs: &[GitRef]) -> Result<HashMap<String, Vec<u8>>> {

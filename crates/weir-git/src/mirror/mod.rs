@@ -21,8 +21,9 @@ use parking_lot::Mutex;
 use weir_format::Id;
 use weir_os::files::allow_absence;
 
+use self::packs::PackWriters;
 pub use self::protocol::{FetchRequest, PushRequest, RefOutcome, RefUpdate, Service};
-pub use self::push::{ImportedPush, PushedObjects, RefChange};
+pub use self::push::{ImportedPush, PushOrder, PushedObjects, RefChange};
 use self::refs::MirrorRefs;
 use self::selection::{NamedRefs, Selection};
 use crate::export::{CommitExporter, ExportPlan, ExportedTags};
@@ -68,6 +69,7 @@ pub struct Mirror {
     state: Mutex<MirrorState>,
     /// Held while commits are written. Two `git fast-import` processes fail if they write the same pack.
     export_lock: Mutex<()>,
+    pack_writers: PackWriters,
     /// The operator's choice.
     object_format: Option<ObjectFormat>,
 }
@@ -101,6 +103,7 @@ impl Mirror {
             object_format,
         )?;
         let repository = GitRepository(&git_directory);
+        packs::remove_temporary_files(&repository)?;
         let refs = MirrorRefs::load(&repository)?;
         let named_refs = NamedRefs::load(&git_directory, refs.iterate_names(BRANCH_PREFIX))?;
         Ok(Self {
@@ -113,6 +116,7 @@ impl Mirror {
                 tags_version: None,
             }),
             export_lock: Mutex::new(()),
+            pack_writers: PackWriters::default(),
             object_format,
             git_directory,
             push_directory,
@@ -122,6 +126,12 @@ impl Mirror {
     /// Exports the tips of the protected branches, and the tags.
     pub fn update(&self, bridge: &Bridge<'_>) -> Result<()> {
         self.update_refs(bridge, &mut self.state.lock(), &[])
+            .map(drop)
+    }
+
+    /// Exports the branches that a fetch of everything lists.
+    pub fn update_branches(&self, bridge: &Bridge<'_>) -> Result<()> {
+        self.update_refs(bridge, &mut self.state.lock(), &[BRANCH_PREFIX.to_owned()])
             .map(drop)
     }
 
@@ -155,12 +165,15 @@ impl Mirror {
     ) -> Result<Vec<u8>> {
         let needs_update = service != Service::UploadPackVersion2 || self.is_empty();
         let mut state = needs_update.then(|| self.state.lock());
-        let mut arguments = Vec::new();
+        let (mut arguments, mut null_names) = (Vec::new(), BTreeSet::new());
         if let Some(state) = &mut state {
             let mut heads = self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
             if service == Service::ReceivePack {
+                // git would send nothing for a branch that only a push of the same commit can reopen.
+                null_names = state.named_refs.list_merged_names(bridge, &heads)?;
+                null_names.extend(state.refs.protected_names.iter().cloned());
                 heads.retain(|_, head| hidden_heads.contains(head));
-                for name in state.refs.protected_names.iter().chain(heads.keys()) {
+                for name in null_names.iter().chain(heads.keys()) {
                     arguments.extend(["-c".to_owned(), format!("receive.hideRefs={name}")]);
                 }
             }
@@ -178,8 +191,8 @@ impl Mirror {
         )?;
         // git refuses by itself to push to a branch that has moved, so a push is not shown the tips. It is shown
         // the names, without which it cannot expand the `main` of `HEAD:main`.
-        if let (Some(state), Service::ReceivePack) = (&state, service) {
-            output = protocol::append_null_refs(&output, &state.refs.protected_names)?;
+        if service == Service::ReceivePack {
+            output = protocol::append_null_refs(&output, &null_names)?;
         }
         Ok([service.encode_preamble(), output].concat())
     }
@@ -204,6 +217,12 @@ impl Mirror {
         self.build_service_command(service, &["upload-pack", "--stateless-rpc", "."], body)
     }
 
+    /// Exports the history of the manifest `id`, and returns its git id.
+    pub fn export_commit(&self, bridge: &Bridge<'_>, id: Id) -> Result<String> {
+        let id = skip_ref_manifests(bridge.history, id)?;
+        Ok(self.export_commits(bridge, &[id])?[&id].clone())
+    }
+
     /// The content of the files that git holds as Git LFS pointers.
     pub fn lfs_store(&self) -> &LfsStore {
         &self.lfs_store
@@ -225,7 +244,8 @@ impl Mirror {
                 "--keep-unreachable",
                 "--write-bitmap-index",
             ];
-            self.get_repository().run(&arguments, b"")?;
+            let repository = self.get_repository();
+            (self.pack_writers).run_writer(&repository, || repository.run(&arguments, b""))?;
             fs::write(marker_path, "")?;
         }
         Ok(())
@@ -233,7 +253,8 @@ impl Mirror {
 
     /// Merges packs if there are many, so that their number stays logarithmic. It blocks no other method.
     pub fn repack(&self) -> Result<()> {
-        packs::merge_packs(&self.get_repository())
+        let repository = self.get_repository();
+        (self.pack_writers).run_writer(&repository, || packs::merge_packs(&repository))
     }
 
     fn get_repository(&self) -> GitRepository<'_> {
@@ -269,7 +290,8 @@ impl Mirror {
         prefixes: &[String],
     ) -> Result<BTreeMap<String, Id>> {
         let mut selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
-        self.update_tags(bridge, state, &selection.protected_names)?;
+        self.update_tags(bridge, state, &selection.protected_names)
+            .map_err(mark_retryable)?;
         selection.heads.retain(|name, head| {
             !state
                 .tags
@@ -290,12 +312,15 @@ impl Mirror {
             .keys()
             .cloned()
             .zip(ids.iter().map(|id| git_ids[id].clone()));
-        state.refs.update(
-            &self.get_repository(),
-            targets.collect(),
-            prefixes,
-            &selection,
-        )?;
+        state
+            .refs
+            .update(
+                &self.get_repository(),
+                targets.collect(),
+                prefixes,
+                &selection,
+            )
+            .map_err(mark_retryable)?;
         Ok(selection.heads)
     }
 
@@ -371,7 +396,19 @@ impl Mirror {
             lfs_store: &self.lfs_store,
             id_map: &self.id_map,
         };
-        exporter.write_commits(&plan, &mut Vec::new())
+        (self.pack_writers)
+            .run_writer(&repository, || {
+                exporter.write_commits(&plan, &mut Vec::new())
+            })
+            .map_err(mark_retryable)
+    }
+}
+
+/// A git process that fails to write the mirror has had no input from a client.
+fn mark_retryable(error: GitError) -> GitError {
+    match error {
+        GitError::Process { .. } => GitError::Interrupted(error.to_string()),
+        error => error,
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bstr::ByteSlice;
+use parking_lot::RwLock;
 use weir_os::files::allow_absence;
 
 use crate::Result;
@@ -14,6 +16,52 @@ use crate::sync::sync_paths;
 const MAX_PACK_COUNT: usize = 48;
 /// The deltas of a pack up to this size are computed again when it is merged.
 const MAX_SMALL_PACK_BYTES: u64 = 8 << 20;
+
+/// Removes the temporary files that git leaves if it fails or is killed while it writes a pack.
+#[derive(Default)]
+pub(super) struct PackWriters {
+    /// Shared by the running writers.
+    lock: RwLock<()>,
+    has_failure: AtomicBool,
+}
+
+impl PackWriters {
+    /// Calls `write`. After a failure, the next writer that ends while no other runs removes the files.
+    pub(super) fn run_writer<T>(
+        &self,
+        repository: &GitRepository<'_>,
+        write: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let guard = self.lock.read();
+        let result = write();
+        self.has_failure.fetch_or(result.is_err(), Ordering::SeqCst);
+        drop(guard);
+        if self.has_failure.load(Ordering::SeqCst)
+            && let Some(_guard) = self.lock.try_write()
+            && remove_temporary_files(repository).is_ok()
+        {
+            self.has_failure.store(false, Ordering::SeqCst);
+        }
+        result
+    }
+}
+
+/// No process may be writing a pack.
+pub(super) fn remove_temporary_files(repository: &GitRepository<'_>) -> Result<()> {
+    for (directory, prefix) in [
+        ("objects/pack", "tmp_"),
+        ("objects/pack", ".tmp-"),
+        (".", "fast_import_crash_"),
+    ] {
+        for entry in fs::read_dir(repository.0.join(directory))? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(prefix) {
+                allow_absence(fs::remove_file(entry.path()))?;
+            }
+        }
+    }
+    Ok(())
+}
 
 /// Keeps the number of packs logarithmic. It prunes no object.
 pub(super) fn merge_packs(repository: &GitRepository<'_>) -> Result<()> {

@@ -16,6 +16,7 @@ use super::{BRANCH_PREFIX, Mirror, PushRequest, RefOutcome, RefUpdate, read_comm
 use crate::import::PreparedCommits;
 use crate::process::{GitRepository, join_lines};
 use crate::ref_manifests::RefManifestWriter;
+use crate::tags::TAG_PREFIX;
 use crate::{Bridge, ImportOptions, Result, Warning, skip_ref_manifests};
 
 /// What remains to be done for a ref once the commits of a push are stored.
@@ -45,6 +46,15 @@ pub struct ImportedPush {
     pub heads: BTreeMap<String, Id>,
     /// What was left out or changed.
     pub warnings: Vec<Warning>,
+}
+
+/// What the leader contributes to the order of a push among others.
+#[derive(Clone, Copy)]
+pub struct PushOrder<'a> {
+    /// The number of its deletions.
+    pub deletion_number: Option<LandingNumber>,
+    /// Records the time of its newest manifest. Returns the newest time of the unconfirmed pushes that may still arrive.
+    pub reserve_time: &'a dyn Fn(i64) -> weir_history::Result<Option<i64>>,
 }
 
 /// The objects of a push, in a repository of their own.
@@ -108,7 +118,7 @@ impl Mirror {
         bridge: &Bridge<'_>,
         request: &PushRequest,
         objects: &PushedObjects,
-        deletion_number: Option<LandingNumber>,
+        order: PushOrder<'_>,
         sink: &dyn RecordSink,
     ) -> Result<ImportedPush> {
         let importer = PushImporter {
@@ -116,7 +126,7 @@ impl Mirror {
             bridge,
             repository: GitRepository(objects.0.path()),
             sink,
-            deletion_number,
+            order,
             allows_credentials: request.allows_credentials,
         };
         importer.import_updates(&request.updates)
@@ -161,7 +171,7 @@ pub(super) struct PushImporter<'a> {
     pub repository: GitRepository<'a>,
     sink: &'a dyn RecordSink,
     allows_credentials: bool,
-    deletion_number: Option<LandingNumber>,
+    order: PushOrder<'a>,
 }
 
 impl PushImporter<'_> {
@@ -204,7 +214,10 @@ impl PushImporter<'_> {
         for ((update, current), outcome) in updates.iter().zip(&current_refs).zip(outcomes) {
             changes.push(match outcome {
                 Ok(()) => self.finish_update(update, current, &prepared, &mut heads)?,
-                Err(reason) => RefChange::Refused(reason),
+                Err(reason) => {
+                    self.reopen_merged_branch(update, current, &mut heads)?;
+                    RefChange::Refused(reason)
+                }
             });
         }
         Ok(ImportedPush {
@@ -253,9 +266,43 @@ impl PushImporter<'_> {
     /// Stores the new commits and moves the unprotected branches. Returns their new heads.
     fn write_manifests<'a>(
         &self,
-        updates: impl Iterator<Item = (&'a RefUpdate, &'a CurrentRef)>,
+        updates: impl Iterator<Item = (&'a RefUpdate, &'a CurrentRef)> + Clone,
         prepared: &PreparedCommits,
     ) -> Result<BTreeMap<String, Id>> {
+        let mut expired_time = None;
+        let (heads, other_manifests) = loop {
+            let (heads, manifests) = self.plan_heads(updates.clone(), prepared, expired_time)?;
+            let all_manifests = prepared.new_manifests.iter().chain(&manifests);
+            let headers = all_manifests.map(Manifest::header);
+            let headers = headers.filter(|header| heads.contains_key(&header.branch));
+            let time = match headers.map(|header| header.time_microseconds).max() {
+                Some(time) => (self.order.reserve_time)(time)?,
+                None => None,
+            };
+            if time <= expired_time {
+                break (heads, manifests);
+            }
+            expired_time = time;
+        };
+        // The manifests then share a group unless they are many, so a crash cannot leave a replaced head open.
+        if !other_manifests.is_empty() {
+            self.sink.flush()?;
+        }
+        for manifest in prepared.new_manifests.iter().chain(&other_manifests) {
+            self.sink.write_manifest(manifest)?;
+        }
+        self.sink.flush()?;
+        Ok(heads)
+    }
+
+    /// Returns the new head of each unprotected branch, which is newer than `expired_time`, and the manifests to write
+    /// after the new commits.
+    fn plan_heads<'a>(
+        &self,
+        updates: impl Iterator<Item = (&'a RefUpdate, &'a CurrentRef)> + Clone,
+        prepared: &PreparedCommits,
+        expired_time: Option<i64>,
+    ) -> Result<(BTreeMap<String, Id>, Vec<Manifest>)> {
         let mut commits_by_branch: HashMap<&str, Vec<&Manifest>> = HashMap::new();
         for manifest in &prepared.new_manifests {
             let branch = manifest.header().branch.as_str();
@@ -263,7 +310,7 @@ impl PushImporter<'_> {
         }
         let new_ids = BTreeSet::from_iter(prepared.new_manifests.iter().map(Manifest::id));
         let (mut heads, mut other_manifests) = (BTreeMap::new(), Vec::new());
-        for (update, current) in updates {
+        for (update, current) in updates.clone() {
             let id = prepared.commits.refs.get(&update.name).copied().flatten();
             if let Some(id) = id.filter(|id| !new_ids.contains(id)) {
                 other_manifests.push(self.bridge.history.read_manifest(id)?);
@@ -276,15 +323,20 @@ impl PushImporter<'_> {
                 None if update.new_id.is_some() => continue,
                 None => self
                     .get_ref_writer()
-                    .plan_deletion(branch, self.deletion_number)?,
+                    .plan_deletion(branch, self.order.deletion_number)?,
                 Some(id) => {
                     let tree = match prepared.trees.get(&id) {
                         Some(tree) => tree.clone(),
                         None => self.bridge.history.load_tree(id)?,
                     };
                     let new_commits = commits_by_branch.remove(branch).unwrap_or_default();
-                    self.get_ref_writer()
-                        .plan_update(branch, current.head, &tree, &new_commits)?
+                    self.get_ref_writer().plan_update(
+                        branch,
+                        current.head,
+                        &tree,
+                        &new_commits,
+                        expired_time,
+                    )?
                 }
             };
             heads.extend(change.head.map(|head| (branch.to_owned(), head)));
@@ -300,15 +352,58 @@ impl PushImporter<'_> {
             }
             other_manifests.extend(change.manifests);
         }
-        // The manifests then share a group unless they are many, so a crash cannot leave a replaced head open.
-        if !other_manifests.is_empty() {
+        for (update, _) in updates {
+            if let Some(name) = update.name.strip_prefix(TAG_PREFIX)
+                && let Some(Some(id)) = prepared.commits.refs.get(&update.name)
+                && new_ids.contains(id)
+                && !heads.contains_key(&format!("tags/{name}"))
+            {
+                let writer = self.get_ref_writer();
+                other_manifests.extend(writer.plan_tag_closing(name, &prepared.trees[id])?);
+            }
+        }
+        Ok((heads, other_manifests))
+    }
+
+    /// Reopens the branch of the refused `update` if only a merge has closed it. A push is shown no commit for such a branch,
+    /// so it could not be forced.
+    fn reopen_merged_branch(
+        &self,
+        update: &RefUpdate,
+        current: &CurrentRef,
+        heads: &mut BTreeMap<String, Id>,
+    ) -> Result<()> {
+        let (Some(branch), Some(source), false) = (
+            update.name.strip_prefix(BRANCH_PREFIX),
+            current.head,
+            current.is_protected,
+        ) else {
+            return Ok(());
+        };
+        let (history, old_heads) = (
+            self.bridge.history,
+            self.bridge.store.list_heads(Some(branch), false)?,
+        );
+        if old_heads.iter().any(|head| !head.closed)
+            || self
+                .find_prefix_conflict(branch, &BTreeSet::new())?
+                .is_some()
+        {
+            return Ok(());
+        }
+        let last_head = history.select_last_closed_head(old_heads.iter().map(|head| head.id))?;
+        if !self.bridge.select_merge_closings(last_head)?.is_empty() {
+            let tree = history.load_tree(skip_ref_manifests(history, source)?)?;
+            let change = self
+                .get_ref_writer()
+                .plan_update(branch, None, &tree, &[], None)?;
+            for manifest in &change.manifests {
+                self.sink.write_manifest(manifest)?;
+            }
             self.sink.flush()?;
+            heads.extend(change.head.map(|head| (branch.to_owned(), head)));
         }
-        for manifest in prepared.new_manifests.iter().chain(&other_manifests) {
-            self.sink.write_manifest(manifest)?;
-        }
-        self.sink.flush()?;
-        Ok(heads)
+        Ok(())
     }
 
     fn get_ref_writer(&self) -> RefManifestWriter<'_> {
@@ -382,7 +477,7 @@ impl PushImporter<'_> {
             Some(old_head) => {
                 let tree = history.load_tree(skip_ref_manifests(history, old_head)?)?;
                 writer
-                    .plan_update(branch, Some(new_head), &tree, &[])?
+                    .plan_update(branch, Some(new_head), &tree, &[], None)?
                     .manifests
             }
         };

@@ -129,7 +129,7 @@ impl PushImporter<'_> {
     }
 
     /// Returns a protected or open branch that is a directory of `branch`, or the reverse, except `deleted_branches`.
-    fn find_prefix_conflict(
+    pub(super) fn find_prefix_conflict(
         &self,
         branch: &str,
         deleted_branches: &BTreeSet<&str>,

@@ -42,6 +42,8 @@ pub(super) struct NamedRefs {
 struct CachedSource {
     head_ids: Vec<Id>,
     source: Option<Id>,
+    /// Whether a landing that did not name the branch has closed `source`, once that is known.
+    is_merged: Option<bool>,
 }
 
 impl NamedRefs {
@@ -76,6 +78,36 @@ impl NamedRefs {
     ) -> Result<()> {
         names.for_each(|name| self.insert_pushed_name(name));
         self.write_pushed_names()
+    }
+
+    /// Returns the landed branches among the listed `heads` that [`Bridge::select_merge_closings`] finds.
+    pub(super) fn list_merged_names(
+        &mut self,
+        bridge: &Bridge<'_>,
+        heads: &BTreeMap<String, Id>,
+    ) -> Result<BTreeSet<String>> {
+        let mut entries = Vec::from_iter(self.landed.iter_mut().chain(&mut self.pushed));
+        entries.retain(|(name, cache)| {
+            cache.source.is_some() && heads.get(*name) == cache.source.as_ref()
+        });
+        let mut last_heads = BTreeMap::new();
+        for (name, cache) in entries
+            .iter()
+            .filter(|(_, cache)| cache.is_merged.is_none())
+        {
+            let head = bridge
+                .history
+                .select_last_closed_head(cache.head_ids.iter().copied())?;
+            last_heads.extend(head.map(|head| (*name, head)));
+        }
+        let closing_ids = bridge.select_merge_closings(last_heads.values().copied())?;
+        let mut names = BTreeSet::new();
+        for (name, cache) in entries {
+            if *(cache.is_merged).get_or_insert_with(|| closing_ids.contains(&last_heads[name])) {
+                names.insert(name.clone());
+            }
+        }
+        Ok(names)
     }
 
     fn write_pushed_names(&self) -> Result<()> {
@@ -291,12 +323,17 @@ fn find_named_head(
     };
     let heads = bridge.store.list_heads(Some(branch), false)?;
     if let Some(open_head) = heads.iter().find(|head| !head.closed) {
+        *cache = CachedSource::default();
         return Ok(Some(open_head.id));
     }
     let head_ids = Vec::from_iter(heads.iter().map(|head| head.id));
     if cache.head_ids != head_ids {
         let source = find_landed_source(bridge, &heads)?;
-        *cache = CachedSource { head_ids, source };
+        *cache = CachedSource {
+            head_ids,
+            source,
+            is_merged: None,
+        };
     }
     Ok(cache.source)
 }

@@ -181,7 +181,7 @@ fn tags_notes_other_refs_and_submodules_are_listed_by_name() {
             .map(|tag| &tag.name)
             .eq(["only", "v1"])
     );
-    assert_eq!(leaf.list_open_branches(), ["main", "tags/only"]);
+    assert_eq!(leaf.list_open_branches(), ["main"]);
     let report = Leaf::new()
         .import_stream(git.run(&["fast-export", "--all"], "") + "\n\n")
         .unwrap();

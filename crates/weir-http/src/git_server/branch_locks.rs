@@ -78,6 +78,20 @@ impl<'a> BranchLocks<'a> {
         }
     }
 
+    /// Records that this push writes no manifest after `time`, and returns the time of [`LockOutcome::Reserved`]. Until
+    /// the cluster is finalized, nothing is recorded.
+    pub(super) fn reserve_time(&self, time: i64) -> ApiResult<Option<i64>> {
+        let mut expired_time = None;
+        for branches in self.branches.chunks(MAX_LOCK_BRANCH_COUNT) {
+            match self.send_request(LockAction::ReserveTime(time), branches, &BTreeMap::new()) {
+                Ok(LockOutcome::Reserved(time)) => expired_time = expired_time.max(time),
+                Err(error) if error.code == ErrorCode::Incompatible => break,
+                result => drop(convert_outcome(result?)?),
+            }
+        }
+        Ok(expired_time)
+    }
+
     /// Records the `heads` that were written. Fails if another push has taken a lock, and so may not have seen them.
     pub(super) fn release(&self, heads: &BTreeMap<String, Id>) -> ApiResult<()> {
         self.apply_action(LockAction::Release, heads)
@@ -114,7 +128,9 @@ impl<'a> BranchLocks<'a> {
 fn convert_outcome(outcome: LockOutcome) -> ApiResult<Vec<Id>> {
     let message = match outcome {
         LockOutcome::Applied(heads) => return Ok(heads),
-        LockOutcome::Numbered(_) => unreachable!("a request for locks was answered with a number"),
+        LockOutcome::Numbered(_) | LockOutcome::Reserved(_) => {
+            unreachable!("a request for locks was answered with {outcome:?}")
+        }
         LockOutcome::Taken(branch) => format!("another push has the lock of the branch {branch}"),
         LockOutcome::Protected(branch) => format!("the branch {branch} has become protected"),
     };

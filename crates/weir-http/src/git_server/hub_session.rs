@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use weir_format::{Id, Lane, Record};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 use weir_node::{ClientConfig, NodeError, WireClient};
-use weir_protocol::{BranchRequest, BranchResponse, Token};
+use weir_protocol::{BranchRequest, BranchResponse, NodeState, Token};
 
 const CLIENT_NAME: &str = "git-serve";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -122,7 +122,12 @@ impl<'a> HubSession<'a> {
                     Some(client) => client,
                     None => {
                         let attempt = WireClient::connect(&self.config, hub, CLIENT_NAME, lane);
-                        run_attempt(CONNECT_TIMEOUT, attempt).await?.0
+                        let (client, state) = run_attempt(CONNECT_TIMEOUT, attempt).await?;
+                        // Such a hub welcomes clients for their admin records, and may not know which tokens are revoked.
+                        if state == NodeState::Recovering {
+                            return Err(ApiError::new(ErrorCode::Unavailable, "it is recovering"));
+                        }
+                        client
                     }
                 };
                 let answer = run_attempt(REQUEST_TIMEOUT, request(&mut client)).await?;

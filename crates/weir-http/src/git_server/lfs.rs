@@ -24,6 +24,7 @@ pub(super) const OBJECTS_PATH: &str = "/info/lfs/objects/";
 pub(super) const CONTENT_TYPE: &str = "application/vnd.git-lfs+json";
 /// git-lfs sends no push options, but it sends git's `http.extraHeader`.
 const OVERRIDE_HEADER: &str = "Weir-Allow-Credentials";
+const ABSENT_OBJECT_MESSAGE: &str = "no upload and no exported commit has this object; if its branch is not listed, run `git fetch origin BRANCH` first";
 const MAX_BATCH_OBJECT_COUNT: usize = 10_000;
 
 #[derive(Deserialize)]
@@ -162,14 +163,19 @@ fn answer_batch(
     );
     // Another server may have acknowledged an upload that the leaf has yet to receive.
     let bridge = server.pull_leaf()?;
-    let mut objects = Vec::new();
+    let (mut objects, mut has_exported) = (Vec::new(), false);
     for BatchObject { oid, size } in request.objects {
         let pointer = parse_pointer(&oid, size)?;
         let is_stored = if request.operation == "upload" {
             confirm_upload(server, session, &pointer)?
         } else {
             let path = server.mirror.lfs_store().get_object_path(&pointer);
-            path.try_exists()? || bridge.has_lfs_upload(&pointer)?
+            let is_stored = path.try_exists()? || bridge.has_lfs_upload(&pointer)?;
+            // An agent's object comes with the export of its commit, which the client may have from another mirror.
+            if !is_stored && !std::mem::replace(&mut has_exported, true) {
+                server.mirror.update_branches(&bridge)?;
+            }
+            is_stored || path.try_exists()?
         };
         let action = json!({"href": format!("{objects_url}{oid}/{size}"), "header": {"Authorization": get_header(header::AUTHORIZATION)}});
         let mut object = json!({"oid": oid, "size": size});
@@ -177,10 +183,7 @@ fn answer_batch(
             ("upload", true) => {}
             ("upload", false) => object["actions"] = json!({"upload": action}),
             (_, true) => object["actions"] = json!({"download": action}),
-            (_, false) => {
-                object["error"] =
-                    json!({"code": 404, "message": "weir has only the pointer of this object"})
-            }
+            (_, false) => object["error"] = json!({"code": 404, "message": ABSENT_OBJECT_MESSAGE}),
         }
         objects.push(object);
     }

@@ -27,8 +27,9 @@ use crate::server::{convert_join_error, serve_connection};
 /// The pause between exports of the tips. A client's request does not wait for it, but exports what remains.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 const REPACK_INTERVAL: Duration = Duration::from_secs(2);
-/// The further pause after a failed export or repack.
-const FAILURE_DELAY: Duration = Duration::from_secs(2);
+/// The further pause after a failed export or repack. It doubles, since an attempt may fill the disk that the leaf uses.
+const MIN_FAILURE_DELAY: Duration = Duration::from_secs(2);
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(60);
 
 /// The leaf that a [`GitServer`] mirrors. Its methods block.
 pub trait ServedLeaf: Send + Sync {
@@ -120,11 +121,15 @@ impl GitServer {
         interval: Duration,
         job: fn(&Self) -> weir_git::Result<()>,
     ) {
+        let mut failure_delay = MIN_FAILURE_DELAY;
         loop {
             tokio::time::sleep(interval).await;
             if let Err(error) = self.run_blocking(move |server| Ok(job(server)?)).await {
                 tracing::warn!(%error, "cannot update the git mirror");
-                tokio::time::sleep(FAILURE_DELAY).await;
+                tokio::time::sleep(failure_delay).await;
+                failure_delay = MAX_FAILURE_DELAY.min(2 * failure_delay);
+            } else {
+                failure_delay = MIN_FAILURE_DELAY;
             }
         }
     }

@@ -5,7 +5,8 @@ use std::fs::File;
 use std::time::Duration;
 
 use weir_format::Id;
-use weir_git::{ImportedPush, PushRequest, RefChange, Warning};
+use weir_git::{ImportedPush, PushOrder, PushRequest, RefChange, Warning};
+use weir_history::HistoryError;
 use weir_lib::operations::push::LandingRecord;
 use weir_lib::operations::tag::CreateTagResult;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
@@ -105,7 +106,13 @@ fn store_commits(
         } else {
             None
         };
-        Ok(mirror.import_push(&leaf.get_bridge(), request, &objects, number, &sink)?)
+        let order = PushOrder {
+            deletion_number: number,
+            reserve_time: &|time| {
+                (locks.reserve_time(time)).map_err(|error| HistoryError::Storage(error.into()))
+            },
+        };
+        Ok(mirror.import_push(&leaf.get_bridge(), request, &objects, order, &sink)?)
     });
     match &result {
         Ok(push) => {
@@ -184,11 +191,16 @@ fn land_commit(
                 ));
             }
             LandingOutcome::Landed { id, .. } if id == source => {
-                return Ok(format!("landed on {branch} as {id:.12}"));
+                return Ok(format!("landed on {branch}"));
             }
             LandingOutcome::Landed { id, .. } => {
+                // The landing has succeeded, with or without its git id.
+                let name = match find_git_id(server, id) {
+                    Ok(git_id) => format!("the merge {git_id:.12}"),
+                    Err(_) => "a merge".to_owned(),
+                };
                 return Ok(format!(
-                    "landed on {branch} with the merge {id:.12}, which `git pull` fetches"
+                    "landed on {branch} with {name}, which `git pull` fetches"
                 ));
             }
             LandingOutcome::Refused {
@@ -218,6 +230,11 @@ fn land_commit(
             .map_err(|error| describe_error(error.into()))?;
     }
     Err(pending_reason)
+}
+
+fn find_git_id(server: &GitServer, id: Id) -> ApiResult<String> {
+    server.leaf.wait_until_visible(&[id])?;
+    Ok(server.mirror.export_commit(&server.leaf.get_bridge(), id)?)
 }
 
 fn create_tag(server: &GitServer, session: &HubSession<'_>, tag: Tag) -> ApiResult<()> {

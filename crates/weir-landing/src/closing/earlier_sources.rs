@@ -4,6 +4,7 @@ use weir_format::Id;
 use weir_history::HistoryError;
 
 use super::search::Search;
+use crate::tip::is_from_git;
 
 /// The search ends after this many consecutive landings without an open source. Sources are closed in order, so the open
 /// ones are usually the newest.
@@ -75,5 +76,7 @@ pub(super) fn is_left_open(
     Ok(is_earlier
         && !context
             .store
-            .is_visible(search.build_source_closing(&source, landing_id)?.id())?)
+            .is_visible(search.build_source_closing(&source, landing_id)?.id())?
+        // A git push leaves its source open, and only the leader that landed it knows the request.
+        && !is_from_git(context.history.read_manifest(source_id)?.header()))
 }

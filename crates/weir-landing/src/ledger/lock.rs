@@ -8,6 +8,10 @@ use weir_protocol::{LOCK_LEASE_SECONDS, LockAction};
 pub(super) const MAX_LOCK_ENTRY_BYTES: usize = 128;
 /// A head that the leader still lacks this long after its release (P5) was lost in a restore.
 const REPLICATION_SECONDS: u64 = 60;
+/// An entry ends with these bytes of `reserved_time` and `expired_time` if it has either. An id is twice as long.
+const TIMES_BYTES: usize = 16;
+/// Encodes an absent time, and precedes that of every manifest.
+const ABSENT_TIME: i64 = i64::MIN;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct BranchLock {
@@ -20,6 +24,10 @@ pub(super) struct BranchLock {
     head_time: u64,
     /// The last head that an owner wrote.
     pub head: Option<Id>,
+    /// The time that `owner` has reserved for its manifests, in microseconds.
+    reserved_time: Option<i64>,
+    /// The newest `reserved_time` of the owners whose leases expired.
+    pub expired_time: Option<i64>,
 }
 
 impl BranchLock {
@@ -47,10 +55,22 @@ impl BranchLock {
                 released_owner: owner,
                 head_time: head.map_or(self.head_time, |_| unix_time),
                 head: head.or(self.head),
+                reserved_time: None,
+                expired_time: self.expired_time,
             }),
-            _ if owner == self.owner || (action == LockAction::Acquire && is_free) => Some(Self {
+            _ if owner == self.owner => Some(Self {
+                lease_time: unix_time.max(1),
+                reserved_time: match action {
+                    LockAction::ReserveTime(time) => self.reserved_time.max(Some(time)),
+                    _ => self.reserved_time,
+                },
+                ..self
+            }),
+            LockAction::Acquire if is_free => Some(Self {
                 owner,
                 lease_time: unix_time.max(1),
+                reserved_time: None,
+                expired_time: self.expired_time.max(self.reserved_time),
                 ..self
             }),
             _ => None,
@@ -73,20 +93,36 @@ impl BranchLock {
             write_varint(&mut value, number);
         }
         value.extend(self.head.iter().flat_map(|head| head.0));
+        let times = [self.reserved_time, self.expired_time];
+        if times != [None; 2] {
+            value.extend(
+                times
+                    .map(|time| time.unwrap_or(ABSENT_TIME).to_le_bytes())
+                    .concat(),
+            );
+        }
         value
     }
 
     pub(super) fn decode(value: &[u8]) -> Result<Self, FormatError> {
         let mut reader = Reader::new(value);
-        Ok(Self {
+        let mut lock = Self {
             owner: reader.read_varint("lock owner")?,
             lease_time: reader.read_varint("lease time")?,
             released_owner: reader.read_varint("lock owner")?,
             head_time: reader.read_varint("head time")?,
-            head: (!reader.is_empty())
-                .then(|| reader.read_id("head"))
-                .transpose()?,
-        })
+            ..Self::default()
+        };
+        if reader.get_remaining().len() > TIMES_BYTES {
+            lock.head = Some(reader.read_id("head")?);
+        }
+        if !reader.is_empty() {
+            for time in [&mut lock.reserved_time, &mut lock.expired_time] {
+                let value = i64::from_le_bytes(reader.read_array("reserved time")?);
+                *time = (value != ABSENT_TIME).then_some(value);
+            }
+        }
+        Ok(lock)
     }
 }
 
@@ -104,6 +140,34 @@ mod tests {
         }
         assert!(lock.is_head_recent(1000 + REPLICATION_SECONDS));
         assert!(!lock.is_head_recent(1001 + REPLICATION_SECONDS));
+    }
+
+    #[test]
+    fn only_the_reservation_of_an_expired_lease_binds_later_owners() {
+        use LockAction::{Acquire, Release, ReserveTime};
+        for head in [None, Some(Id([1; 32]))] {
+            let mut lock = BranchLock::default();
+            for (action, owner, time, expected) in [
+                (Acquire, 1, 1000, None),
+                (ReserveTime(9), 1, 1000, None),
+                (Release, 1, 1000, None),
+                (Acquire, 2, 1000, None),
+                (ReserveTime(-5), 2, 1000, None),
+                (Acquire, 2, 1000, None),
+                (Acquire, 3, 2000, Some(-5)),
+                (ReserveTime(7), 3, 2000, Some(-5)),
+                (Release, 3, 2000, Some(-5)),
+                (Acquire, 4, 2000, Some(-5)),
+            ] {
+                let value = lock
+                    .apply_action(action, owner, head, time)
+                    .unwrap()
+                    .encode();
+                lock = BranchLock::decode(&value).unwrap();
+                assert_eq!(lock.expired_time, expected, "{action:?} of {owner}");
+            }
+            assert_eq!(lock.head, head);
+        }
     }
 
     #[test]

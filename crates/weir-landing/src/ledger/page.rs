@@ -284,12 +284,16 @@ impl PageBuilder {
             }
             locks.push((branch, lock));
         }
+        let expired_time = locks.iter().filter_map(|(_, lock)| lock.expired_time).max();
         for (branch, lock) in locks {
             self.entries
                 .push((BranchLock::compute_key(&branch), lock.encode()));
             self.new_locks.insert(branch, lock);
         }
-        Ok(LockOutcome::Applied(heads))
+        Ok(match request.action {
+            LockAction::ReserveTime(_) => LockOutcome::Reserved(expired_time),
+            _ => LockOutcome::Applied(heads),
+        })
     }
 
     fn read_lock(&self, branch: &str) -> Result<BranchLock, StoreError> {

@@ -45,9 +45,10 @@ impl Queue {
                 || *already_landed && former_tip == Some(&source.id)
                 || source_record.is_some_and(BranchRecord::is_protected);
             // Until a source with a child is closed, its branch's name may mean that child although it is abandoned.
-            // A later leader closes no source on a branch that was ever protected.
-            let awaits_closing =
-                *already_landed || !stays_open && (source.has_child || source_record.is_some());
+            // A later leader closes no source from git, and none on a branch that was ever protected.
+            let awaits_closing = *already_landed
+                || !stays_open
+                    && (source.has_child || source.is_from_git || source_record.is_some());
             let answer = match (requester, self.make_answer(result)) {
                 (Requester::Client(ticket), Ok(Answer::Landing(outcome))) if awaits_closing => {
                     Some((ticket, outcome))

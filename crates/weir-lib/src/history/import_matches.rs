@@ -35,7 +35,14 @@ pub(crate) fn fetch_import_matches(
         match_import(&query, &leaf.catalog, leaf.queries.history())?
     };
     let last_imports = matches.last_imports.values().flatten();
-    let ids = Vec::from_iter(matches.ids.iter().chain(last_imports).copied());
+    let ids = Vec::from_iter(
+        matches
+            .ids
+            .iter()
+            .chain(last_imports)
+            .chain(&matches.merge_closing_ids)
+            .copied(),
+    );
     for ids in ids.chunks(FETCH_WINDOW_COUNT) {
         let begin_fetch = |&id| leaf.node.begin_request(Request::WaitUntilVisible { id });
         let _fetches = Vec::from_iter(ids.iter().map(begin_fetch));

@@ -270,6 +270,8 @@ impl From<GitError> for ApiError {
                 "no commit was imported; if the source is outdated, update it. Otherwise first undo each commit that git dropped, starting with `weir revert {id:.12} --push`, or with `weir close` if it has not landed; then import with --allow-divergence"
             ))
             .with_detail("id", id),
+        GitError::RefOutsideScope(_) => ApiError::new(ErrorCode::HistoryMissing, error.to_string())
+            .with_hint("no commit was imported; import on a full leaf"),
         GitError::OtherObjectFormat(_) => invalid_input.with_hint("leave out --object-format, or use a new repository"),
         GitError::Process { .. } | GitError::Request(_) => invalid_input,
         GitError::Interrupted(message) => {

@@ -176,8 +176,9 @@ impl Operation for StoreRequest {
             Self::FindByTime(ref query) => result.ids = catalog.find_by_time(query)?,
             Self::Pull => session.leaf.pull(context, || Ok(()))?,
             Self::MatchImport(ref query) => {
-                result.last_imports =
-                    fetch_import_matches(query.clone(), session, context)?.last_imports
+                let matches = fetch_import_matches(query.clone(), session, context)?;
+                result.last_imports = matches.last_imports;
+                result.ids = Vec::from_iter(matches.merge_closing_ids);
             }
             Self::ListBranchRecords => {
                 refresh_tips(session, context)?;

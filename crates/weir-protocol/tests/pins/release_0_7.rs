@@ -1,7 +1,9 @@
 //! A sample of each variant that 0.7.0 adds. Append new ones.
 
 use weir_format::Id;
-use weir_protocol::Message;
+use weir_protocol::{
+    BranchMessage, BranchRequest, BranchResponse, LockAction, LockOutcome, LockRequest, Message,
+};
 
 pub(crate) fn list_messages() -> Vec<Message> {
     vec![
@@ -12,5 +14,17 @@ pub(crate) fn list_messages() -> Vec<Message> {
         Message::QueryRefused { request_id: 1 },
         Message::CancelQuery { request_id: 1 },
         Message::Busy,
+        Message::Branch(BranchMessage::Request {
+            request_id: 1,
+            request: BranchRequest::Lock(LockRequest {
+                owner: 1,
+                action: LockAction::ReserveTime(2),
+                branches: Vec::new(),
+            }),
+        }),
+        Message::Branch(BranchMessage::Response {
+            request_id: 1,
+            response: BranchResponse::Lock(LockOutcome::Reserved(Some(2))),
+        }),
     ]
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Args;
+use parking_lot::Mutex;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use weir_console::context::CommandContext;
@@ -95,7 +96,8 @@ pub(crate) fn run_serve(arguments: &ServeArguments, context: &CommandContext) ->
                 () = tokio::time::sleep(DAEMON_CHECK_INTERVAL) => {}
             }
             match start_absent_daemon(&location, context) {
-                Err(error) if error.retryable => {
+                // Clients may have used up the descriptors.
+                Err(error) if error.retryable || error.code == ErrorCode::Io => {
                     tracing::warn!(%error, "the daemon does not answer")
                 }
                 result => result?,
@@ -184,6 +186,8 @@ struct DaemonLeaf {
     config: ClientConfig,
     store: Arc<RemoteStore>,
     history: History,
+    /// When the last pull began, and its result. Waiting requests share one pull, and so one descriptor.
+    last_pull: Mutex<Option<(Instant, ApiResult<()>)>>,
 }
 
 impl DaemonLeaf {
@@ -202,7 +206,40 @@ impl DaemonLeaf {
             config,
             history: History::new(store.clone()),
             store,
+            last_pull: Mutex::default(),
         })
+    }
+
+    /// Returns the result of a pull that has begun after this call.
+    fn share_pull(&self, deadline: Instant) -> ApiResult<()> {
+        let call_time = Instant::now();
+        let unconfirmed = || {
+            ApiError::new(
+                ErrorCode::Unavailable,
+                "no majority of the hubs has confirmed the tips",
+            )
+        };
+        let mut last_pull = self
+            .last_pull
+            .try_lock_until(deadline)
+            .ok_or_else(unconfirmed)?;
+        if let Some((start_time, result)) = &*last_pull
+            && *start_time > call_time
+        {
+            return result.clone();
+        }
+        let start_time = Instant::now();
+        let timeout = deadline.saturating_duration_since(start_time);
+        let result = match self
+            .connect_to_daemon(Some(timeout))
+            .run_in_daemon(&PullRequest {}, &[])
+        {
+            Ok(result) if result.tips_confirmed == Some(true) => Ok(()),
+            Ok(_) => Err(unconfirmed()),
+            Err(error) => Err(error),
+        };
+        *last_pull = Some((start_time, result.clone()));
+        result
     }
 
     /// A wait has a connection of its own, so that it blocks no read of the store.
@@ -233,15 +270,8 @@ impl ServedLeaf for DaemonLeaf {
     fn pull(&self) -> ApiResult<()> {
         let deadline = Instant::now() + PULL_TIMEOUT;
         loop {
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            let mut daemon = self.connect_to_daemon(Some(timeout));
-            let error = match daemon.run_in_daemon(&PullRequest {}, &[]) {
-                Ok(result) if result.tips_confirmed == Some(true) => return Ok(()),
-                Ok(_) => ApiError::new(
-                    ErrorCode::Unavailable,
-                    "no majority of the hubs has confirmed the tips",
-                ),
-                Err(error) => error,
+            let Err(error) = self.share_pull(deadline) else {
+                return Ok(());
             };
             if !error.retryable || Instant::now() + 2 * PULL_RETRY_DELAY >= deadline {
                 return Err(error);

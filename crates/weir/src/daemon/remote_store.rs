@@ -59,11 +59,10 @@ impl RemoteStore {
 
     /// Has the daemon fetch what the hubs have of an import's source. The result has no `ids`.
     pub(crate) fn match_import(&self, query: ImportQuery) -> Result<ImportMatches, HistoryError> {
-        let last_imports = self
-            .send_query(&StoreRequest::MatchImport(query))?
-            .last_imports;
+        let result = self.send_query(&StoreRequest::MatchImport(query))?;
         Ok(ImportMatches {
-            last_imports,
+            last_imports: result.last_imports,
+            merge_closing_ids: result.ids.into_iter().collect(),
             ..ImportMatches::default()
         })
     }

@@ -2,8 +2,10 @@
 
 mod branches;
 mod credentials;
+mod faults;
 mod landed_branches;
 mod lfs;
+mod merged_branches;
 mod mirror;
 mod name_order;
 mod tags;
@@ -19,6 +21,8 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use crate::support::{
     Agent, Cluster, CommandExt, Outcome, collect_field, get_string, run_git, wait_until,
 };
+
+const SERVE_ARGUMENTS: [&str; 5] = ["--json", "git", "serve", "--listen", "127.0.0.1:0"];
 
 /// `weir git serve` on a leaf of its own, whose token is read-only.
 pub(crate) struct Server {
@@ -41,8 +45,28 @@ impl Server {
     }
 
     fn spawn_process(leaf: &Agent) -> (Child, String, String) {
-        let mut command =
-            leaf.build_command(&["--json", "git", "serve", "--listen", "127.0.0.1:0"]);
+        Self::spawn_command(leaf.build_command(&SERVE_ARGUMENTS))
+    }
+
+    /// As `spawn_process`, in a shell that first runs `setup_script`.
+    fn spawn_in_shell(leaf: &Agent, setup_script: &str) -> (Child, String, String) {
+        let command = leaf.build_command(&SERVE_ARGUMENTS);
+        let mut shell = Command::new("sh");
+        shell
+            .args(["-c", &format!("{setup_script}; exec \"$0\" \"$@\"")])
+            .arg(command.get_program())
+            .args(command.get_args())
+            .current_dir(&leaf.directory);
+        for (name, value) in command.get_envs() {
+            match value {
+                Some(value) => shell.env(name, value),
+                None => shell.env_remove(name),
+            };
+        }
+        Self::spawn_command(shell)
+    }
+
+    fn spawn_command(mut command: Command) -> (Child, String, String) {
         let mut process = command
             .env("WEIR_LOG_LEVEL", "error")
             .stdout(Stdio::piped())

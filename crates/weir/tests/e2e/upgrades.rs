@@ -3,6 +3,7 @@
 
 mod daemons;
 mod finalization;
+mod git_branches;
 
 use std::path::PathBuf;
 use std::process::Command;

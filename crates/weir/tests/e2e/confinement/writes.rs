@@ -242,7 +242,13 @@ impl Run<'_> {
                 ids.as_array().unwrap().iter().all(|id| {
                     let id = id.as_str().unwrap();
                     let target = format!("/v1/merge-base?a={id}&b={main_id}");
-                    id == main_id || !self.api.get(&target).expect_json().to_string().contains(id)
+                    // A branch that git has pushed stays open after a merge.
+                    let manifest = self.api.get(&format!("/v1/manifests/{id}")).expect_json();
+                    let is_kept = manifest["branch"] != "main"
+                        && manifest["author"] == "Person <person@example.com>";
+                    id == main_id
+                        || is_kept
+                        || !self.api.get(&target).expect_json().to_string().contains(id)
                 })
             });
         }

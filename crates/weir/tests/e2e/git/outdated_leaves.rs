@@ -212,3 +212,75 @@ fn object_format_option_decides_for_a_new_repository_and_must_match_an_existing_
     assert_eq!(git_id.trim().len(), 64);
     export_as("sha1").expect_error(1, "invalid_input");
 }
+
+#[test]
+fn force_push_is_refused_after_an_import_has_landed_through_a_resolution_or_a_task() {
+    for task in [None, Some("task")] {
+        let cluster = Cluster::start(2);
+        let source = create_source(&cluster);
+        commit_in_source(&cluster, None, "base");
+        let agent = cluster.clone_agent("agent", &[]);
+        let import_arguments = ["git", "import", "../source", "--push"];
+        agent.run_json(&import_arguments);
+        // This task starts at the first import, and lands after the second.
+        let old_agent = cluster.clone_agent("old", &[]);
+        old_agent.write_file("old", "");
+        old_agent.run_json(&["commit", "-m", "Old", "--branch", "old"]);
+        agent.run_json(&["checkout", "main"]);
+        agent.write_file("dropped", "conflict");
+        agent.commit_and_push("Conflict");
+        let stream = b"commit refs/heads/main\ncommitter A <a> 1 +0000\ndata 0\nfrom main^0\nM 644 inline dropped\ndata 4\ngit\n";
+        run_git(&source, &["fast-import"], stream);
+        let report = agent.try_json(&import_arguments).parse_json();
+        let import_id = get_string(&report["branches"][0], "id");
+        agent.run_json(&["checkout", &import_id]);
+        if let Some(task) = task {
+            agent.write_file("task", "");
+            agent.run_json(&["commit", "-m", "Task", "--branch", task]);
+        }
+        assert_eq!(agent.run(&["land"]).exit_status, Some(3));
+        agent.write_file("dropped", "git\n");
+        agent.run_json(&["commit", "--land"]);
+        old_agent.run_json(&["land"]);
+
+        let importer = cluster.clone_agent("importer", &[]);
+        importer.run_json(&import_arguments);
+        run_git(&source, &["branch", "--force", "main", "main~1"], b"");
+        let error = importer
+            .try_json(&import_arguments)
+            .expect_error(1, "invalid_state");
+        assert_eq!(error["id"], import_id);
+    }
+}
+
+#[test]
+fn scoped_import_keeps_new_refs_of_commits_outside_its_scope() {
+    for options in &LEAF_OPTIONS[2..] {
+        let cluster = Cluster::start(2);
+        let source = create_source(&cluster);
+        let format_commit = |number| {
+            format!(
+                "commit refs/heads/main\ncommitter A <a> {number} +0000\ndata 0\nM 644 inline file\ndata 3\n{number:03}\n"
+            )
+        };
+        run_git(
+            &source,
+            &["fast-import"],
+            String::from_iter((1..=300).map(format_commit)).as_bytes(),
+        );
+        let agent = cluster.clone_agent("agent", &[]);
+        let import_arguments = ["git", "import", "../source", "--push"];
+        agent.run_json(&import_arguments);
+        let importer = cluster.clone_agent("importer", options);
+        run_git(&source, &["tag", "v1", "main~200"], b"");
+        run_git(&source, &["branch", "release", "main~180"], b"");
+        for _ in 0..2 {
+            let report = importer.run_json(&import_arguments);
+            assert_eq!(report["warnings"], serde_json::json!([]));
+        }
+        agent.run_json(&["pull"]);
+        for (name, expected) in [("v1", "100"), ("release", "120")] {
+            assert_eq!(agent.run_json(&["cat", name, "file"])["content"], expected);
+        }
+    }
+}

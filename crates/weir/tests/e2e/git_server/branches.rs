@@ -7,7 +7,7 @@ use crate::reclone::restored_hubs::{create_backup, restore_hubs};
 use crate::support::proxy::Network;
 use crate::support::{Cluster, collect_field, run_git, wait_until};
 
-fn list_open_heads(agent: &crate::support::Agent, branch: &str) -> Vec<String> {
+pub(super) fn list_open_heads(agent: &crate::support::Agent, branch: &str) -> Vec<String> {
     agent.run_json(&["pull"]);
     collect_field(
         &agent.run_json(&["leaves", "--branch", branch, "--open"])["leaves"],
@@ -547,7 +547,8 @@ fn landed_branch_does_not_hide_a_branch_with_a_conflicting_name_from_a_push() {
     let land_branch = |branch: &str| {
         person.commit_file(&branch.replace('/', "-"), "landed");
         person.run_git(&["push", "origin", &format!("HEAD:refs/heads/{branch}")]);
-        person.run_git(&["push", "origin", "HEAD:main"]);
+        agent.run_json(&["checkout", branch]);
+        agent.run_json(&["land"]);
         wait_until("the branch is closed", || {
             list_open_heads(&agent, branch).is_empty()
         });

@@ -210,3 +210,15 @@ fn external_tools_a_landing_with_a_merge_keeps_a_conversion_to_a_pointer() {
         );
     }
 }
+
+#[test]
+#[ignore = "needs curl"]
+fn external_tools_a_new_mirror_has_the_object_of_an_agents_open_branch() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    crate::git_directory::start_task(&agent, "task");
+    agent.write_file(".gitattributes", "*.bin filter=lfs\n");
+    agent.write_file("model.bin", CONTENT);
+    agent.commit_and_push("Add a model");
+    let other_server = Server::start(&cluster, "other-server");
+    assert!(is_downloadable(&other_server, &person.token));
+}

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use super::{Person, Server, start_repository};
+use crate::support::hubs::generate_bytes;
 use crate::support::{Cluster, run_git, wait_until};
 
 fn get_mirror_directory(server: &Server) -> PathBuf {
@@ -95,4 +96,77 @@ fn first_request_after_an_import_of_sha_256_succeeds() {
         person.run_git(&["rev-parse", "origin/task"]),
         expected.trim()
     );
+}
+
+/// Sets the size from which the server, and each git process that it starts, cannot write a file.
+fn limit_file_size(server: &Server, byte_count: Option<u64>) {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+    let limit = Rlimit {
+        current: byte_count,
+        ..getrlimit(Resource::Fsize)
+    };
+    prlimit(
+        Some(Pid::from_child(&server.process)),
+        Resource::Fsize,
+        limit,
+    )
+    .unwrap();
+}
+
+/// Restarts `server` so that a write beyond its limit fails as on a full disk, and kills no process.
+fn restart_without_file_size_signal(server: &mut Server, person: &Person) {
+    server.kill_process();
+    (server.process, server.url, _) = Server::spawn_in_shell(&server.leaf, "trap '' XFSZ");
+    let url = server.format_url(&person.token);
+    person.run_git(&["remote", "set-url", "origin", &url]);
+}
+
+#[test]
+fn failed_export_is_retryable_and_leaves_no_temporary_pack() {
+    let (_cluster, agent, mut server, person) = start_repository(2);
+    restart_without_file_size_signal(&mut server, &person);
+    limit_file_size(&server, Some(2 << 20));
+    agent.write_file("large", generate_bytes("large", 4 << 20));
+    agent.commit_and_push("Add a large file");
+    let report = person.try_git(&["fetch"]).stderr;
+    limit_file_size(&server, None);
+    person.run_git(&["pull"]);
+    let mut names = list_pack_names(&server);
+    names.retain(|name| !name.to_string_lossy().starts_with("pack-"));
+    assert_eq!(names, BTreeSet::new());
+    assert!(report.contains("503"), "{report}");
+}
+
+#[test]
+fn fetch_succeeds_after_a_write_of_the_id_map_has_failed() {
+    let (_cluster, agent, mut server, person) = start_repository(2);
+    restart_without_file_size_signal(&mut server, &person);
+    // Only the id map is that large.
+    limit_file_size(&server, Some(4096));
+    agent.write_file("file", "second\n");
+    agent.commit_and_push("Move main");
+    person.expect_failure(&["-c", "protocol.version=0", "fetch"], "weir-commits");
+    limit_file_size(&server, None);
+    person.run_git(&["fetch"]);
+    assert_eq!(person.run_git(&["show", "origin/main:file"]), "second");
+}
+
+#[test]
+fn export_streams_a_file_that_exceeds_the_memory_of_git() {
+    let (_cluster, agent, mut server, person) = start_repository(2);
+    server.kill_process();
+    // git then refuses to allocate more at once.
+    (server.process, server.url, _) =
+        Server::spawn_in_shell(&server.leaf, "export GIT_ALLOC_LIMIT=40m");
+    crate::git_directory::start_task(&agent, "task");
+    agent.write_file("log", "a line of a build log\n".repeat(2 << 20));
+    agent.commit_and_push("Add a log");
+    server.leaf.run_json(&["pull"]);
+    person.run_git(&[
+        "remote",
+        "set-url",
+        "origin",
+        &server.format_url(&person.token),
+    ]);
+    assert_eq!(person.list_remote_branches(), ["main", "task"]);
 }

@@ -14,11 +14,11 @@ use crate::support::{
     wait_until,
 };
 
-const HUB_NAMES: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
+pub(super) const HUB_NAMES: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
 impl PreviousRelease {
     /// Returns a cluster that this release has created.
-    fn start_cluster(&self) -> Cluster {
+    pub(super) fn start_cluster(&self) -> Cluster {
         let cluster = Cluster::start(HUB_NAMES.len());
         cluster.stop();
         fs::remove_dir_all(cluster.get_directory()).unwrap();
@@ -43,7 +43,7 @@ fn stop_hub(cluster: &Cluster, name: &str) {
     wait_until("the hub has exited", || !is_process_running(pid));
 }
 
-fn upgrade_hubs(cluster: &Cluster, names: &[&str]) {
+pub(super) fn upgrade_hubs(cluster: &Cluster, names: &[&str]) {
     for name in names {
         stop_hub(cluster, name);
         cluster.restart();

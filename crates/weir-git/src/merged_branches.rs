@@ -1,0 +1,52 @@
+//! Branches from git that a landing has closed although no request named them, as leaders do until the cluster is
+//! finalized at 0.7.0. The next import or git push of such a branch reopens it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_format::Id;
+
+use crate::commit::is_from_git;
+use crate::{Bridge, Result, TimeQuery};
+
+impl Bridge<'_> {
+    /// Returns those of the closed `heads` that close a commit from git because a landing's source descends from it. The
+    /// repository must be whole.
+    pub(crate) fn select_merge_closings(
+        &self,
+        heads: impl IntoIterator<Item = Id>,
+    ) -> Result<BTreeSet<Id>> {
+        let mut query = TimeQuery::default();
+        let mut closing_ids = BTreeMap::new();
+        for head in heads {
+            let manifest = self.history.read_manifest(head)?;
+            let header = manifest.header();
+            if let Some((source, number)) =
+                header.get_landed_source().zip(header.get_landing_number())
+                && is_from_git(self.history.read_manifest(source)?.header())
+            {
+                // A closing manifest has the time of its landing.
+                query
+                    .seconds
+                    .insert(header.time_microseconds.max(0) / 1_000_000);
+                query.ancestors.insert(source);
+                closing_ids.insert((source, number), head);
+            }
+        }
+        if !closing_ids.is_empty() {
+            for id in self.store.find_by_time(&query)? {
+                let manifest = self.history.read_manifest(id)?;
+                let header = manifest.header();
+                if header.get_landing_term().is_some()
+                    && let Some(key) = header
+                        .parents
+                        .last()
+                        .copied()
+                        .zip(header.get_landing_number())
+                {
+                    closing_ids.remove(&key);
+                }
+            }
+        }
+        Ok(closing_ids.into_values().collect())
+    }
+}

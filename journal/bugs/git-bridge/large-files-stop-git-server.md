@@ -1,0 +1,15 @@
+# One task's large files stopped the git server
+
+**Found by** a tester (a model).
+
+**How it showed.** An agent committed two files of 500 MB. A server with 1 GiB then answered every push with 503, since `git fast-import` was killed.
+
+**Cause.** git keeps a file under `core.bigFileThreshold`, 512 MiB, in memory, with the previous one and a delta index.
+
+**Fix.** weir runs git with a threshold of 32 MiB.
+
+**Rejected.** Omitting a branch whose export fails or is slow: `git fetch --prune` would delete it. So a listing still waits for the export of every branch in it, and other requests wait behind that.
+
+**Cost.** Files over 32 MiB get no deltas in a mirror or an export.
+
+**Test.** `export_streams_a_file_that_exceeds_the_memory_of_git`, in crates/weir/tests/e2e/git_server/mirror.rs.
