@@ -40,3 +40,5 @@ A replaced disk would slow the cluster for the whole copy, for a hub that answer
 [Slow flushes](slow-flushes-disable-backpressure.md) and [the slow hub's own clients](../commands/slow-hub-answers-wait-behind-batches.md) needed further fixes.
 
 **Tests.** `crates/weir-sync/tests/protocol/backpressure.rs`. Six failed with the limit disabled. Three others check that a dead, paused, cut off, hung, full or empty hub delays no push.
+
+The minimum rate [was lowered later](minimum-rate-outruns-slow-hub.md).

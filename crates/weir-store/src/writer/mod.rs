@@ -36,6 +36,10 @@ use crate::{
 /// A flush takes entries until it has this many bytes or records, which bounds the time that publishing it takes.
 const MAX_FLUSH_BYTES: usize = 16 << 20;
 const MAX_FLUSH_RECORD_COUNT: usize = 16 << 10;
+/// A slow flush of fewer bytes was slow for the disk's latency, not its throughput.
+const MAX_LATENCY_BOUND_FLUSH_BYTES: usize = 1 << 20;
+/// The multiple of the two limits that the flush after such a one may take.
+const SLOW_DISK_FLUSH_MULTIPLE: usize = 4;
 const IDLE_STAGED_RECORD_CAPACITY: usize = 896;
 
 /// The single writer of a store. Only `open`, `flush` and `run_jobs` wait for a write or an fsync.
@@ -47,6 +51,10 @@ pub struct StoreWriter {
     /// The entries that are not durable, in log order.
     staged: VecDeque<StagedEntry>,
     staged_bytes: usize,
+    /// The estimated size of the running or last flush.
+    flush_bytes: usize,
+    /// See [`Self::report_slow_flush`].
+    is_next_flush_enlarged: bool,
     /// The last sequence number of each stream, and the last log position, with the staged entries.
     last_sequences: VersionVector,
     last_position: LogPosition,
@@ -211,15 +219,28 @@ impl StoreWriter {
         Ok(self.stage_entry(Entry::Scope(record), 0, Vec::new()))
     }
 
+    /// Says that the last flush took seconds. If it was small, the next may take all that has been staged meanwhile,
+    /// since each further flush would take as long.
+    pub fn report_slow_flush(&mut self) {
+        self.is_next_flush_enlarged = self.flush_bytes < MAX_LATENCY_BOUND_FLUSH_BYTES;
+    }
+
     /// Returns the job that makes staged entries durable, unless there are none or a flush is running.
     pub fn begin_flush(&mut self) -> Option<FlushJob> {
         if self.is_flushing || self.staged.is_empty() || self.store.check_failure().is_err() {
             return None;
         }
         if self.frame_entry_count == 0 {
+            let multiple = if std::mem::take(&mut self.is_next_flush_enlarged) {
+                SLOW_DISK_FLUSH_MULTIPLE
+            } else {
+                1
+            };
             let (mut frame_bytes, mut record_count) = (0, 0);
             for staged in &self.staged {
-                if frame_bytes >= MAX_FLUSH_BYTES || record_count >= MAX_FLUSH_RECORD_COUNT {
+                if frame_bytes >= multiple * MAX_FLUSH_BYTES
+                    || record_count >= multiple * MAX_FLUSH_RECORD_COUNT
+                {
                     break;
                 }
                 frame_bytes += staged.entry.estimate_size();
@@ -227,6 +248,7 @@ impl StoreWriter {
                 self.frame_entry_count += 1;
             }
             self.tail.reserve_frame(frame_bytes);
+            self.flush_bytes = frame_bytes;
         }
         self.is_flushing = true;
         let entries = self

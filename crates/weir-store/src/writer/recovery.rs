@@ -200,6 +200,8 @@ impl StoreWriter {
             maintenance,
             staged: VecDeque::new(),
             staged_bytes: 0,
+            flush_bytes: 0,
+            is_next_flush_enlarged: false,
             last_sequences,
             last_position: cursor.position,
             notes: store.shared.state.read().checkpoint_state.notes.clone(),

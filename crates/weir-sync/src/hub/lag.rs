@@ -16,7 +16,7 @@ use weir_format::{Lane, VersionVector};
 use super::latency::LatencyEstimate;
 use super::peers::Peers;
 use crate::replica::{Lag, Replica};
-use crate::{ConnectionId, Message, NodeState, Time};
+use crate::{ConnectionId, Message, NodeState, Time, Tuning};
 
 /// The least time between two probes of a peer.
 const PROBE_INTERVAL: Duration = Duration::from_millis(350);
@@ -46,6 +46,8 @@ struct PeerLag {
     /// How long the latest finished probe took, or the age of the running one if that is more.
     delay: Duration,
     latency: LatencyEstimate,
+    /// Whether the last answer to a probe came within [`LATE_PROBE_AGE`].
+    is_reading_promptly: bool,
 }
 
 struct Probe {
@@ -64,6 +66,11 @@ pub(super) fn answer_probe(replica: &mut Replica, id: ConnectionId) {
         .filter(|(origin, _)| origin.lane() == Lane::Small)
         .collect();
     replica.send(id, &Message::LagPosition { vector });
+}
+
+/// Returns the largest window of the small lane for a peer whose flush has stalled.
+fn get_stalled_window_bytes(tuning: &Tuning) -> usize {
+    2 * tuning.window_bytes[Lane::Bulk]
 }
 
 impl Probe {
@@ -100,6 +107,7 @@ impl LagMonitor {
             return;
         };
         let round_trip = replica.now - probe.start_time;
+        lag.is_reading_promptly = round_trip < LATE_PROBE_AGE;
         let latency = lag.latency.add_sample(probe.queue_bytes, round_trip);
         let mut factor = MAX_WINDOW_GROWTH;
         // Otherwise a late answer has waited in this hub's own queue.
@@ -107,11 +115,10 @@ impl LagMonitor {
             let target = LATE_PROBE_AGE.max(latency.mul_f64(LATENCY_MULTIPLE));
             factor = factor.min(target.div_duration_f64(round_trip));
         }
-        let [small_bytes, bulk_bytes] = replica.tuning.window_bytes;
         let max_bytes = if peer.is_stalled {
-            bulk_bytes
+            get_stalled_window_bytes(&replica.tuning)
         } else {
-            small_bytes
+            replica.tuning.window_bytes[Lane::Small]
         };
         connection.scale_window(factor, max_bytes, &replica.tuning);
     }
@@ -165,6 +172,14 @@ impl LagMonitor {
                 continue;
             }
             let lag = self.by_peer.entry(name.clone()).or_default();
+            // No probe ends during the peer's flush, and its next flush stores only what the window has let through.
+            if peer.is_stalled
+                && lag.is_reading_promptly
+                && let Some(connection) = replica.connections.get_mut(&id)
+            {
+                let max_bytes = get_stalled_window_bytes(&replica.tuning);
+                connection.scale_window(MAX_WINDOW_GROWTH, max_bytes, &replica.tuning);
+            }
             let age = lag
                 .probe
                 .as_ref()

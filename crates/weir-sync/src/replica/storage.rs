@@ -307,6 +307,9 @@ impl Storage {
         );
         self.may_have_jobs = true;
         let result = self.writer.complete_flush(result);
+        if (self.flush_start_time).is_some_and(|time| now >= time + weir_consensus::STALL_TIMEOUT) {
+            self.writer.report_slow_flush();
+        }
         if matches!(result, Ok(_) | Err(StoreError::DiskFull)) {
             self.flush_start_time = None;
         }

@@ -120,7 +120,6 @@ fn a_slow_hub_converges_after_bulk_pushes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hub that is slower than the minimum rate falls behind")]
 fn a_hub_that_is_slower_than_the_minimum_rate_converges() {
     let tuning = Tuning {
         bulk_threshold_bytes: PUSH_BYTES / 2,
@@ -129,10 +128,7 @@ fn a_hub_that_is_slower_than_the_minimum_rate_converges() {
     let mut workload = Workload::start_with(3, true, tuning);
     workload.run_writers(&["hub-a"], 25);
     workload.run_writers(&[], 60);
-    assert!(
-        workload.count_missing() == 0,
-        "known issue: a hub that is slower than the minimum rate falls behind"
-    );
+    assert_eq!(workload.count_missing(), 0);
 }
 
 /// The faults after which a hub stores nothing.
@@ -360,7 +356,6 @@ fn a_hub_whose_flushes_exceed_half_a_minute_converges() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hub falls behind during its first slow flush")]
 fn a_hub_converges_after_heavy_load_during_its_first_slow_flush() {
     let count_missing_after_load = |second_count| {
         let mut workload = Workload::start(3, false);
@@ -371,10 +366,7 @@ fn a_hub_converges_after_heavy_load_during_its_first_slow_flush() {
         workload.count_missing()
     };
     assert_eq!(count_missing_after_load(3), 0);
-    assert!(
-        count_missing_after_load(24) == 0,
-        "known issue: a hub falls behind during its first slow flush"
-    );
+    assert_eq!(count_missing_after_load(24), 0);
 }
 
 #[test]
@@ -467,5 +459,26 @@ fn the_credit_window_of_a_distant_hub_grows_again_after_congestion() {
     workload.acknowledged_ids.clear();
     offer_pushes(&mut workload, 5);
     workload.run_writers(&[], 2);
+    assert_eq!(workload.count_missing(), 0);
+}
+
+#[test]
+fn a_hung_hub_delays_heavy_load_only_while_its_flush_may_be_a_slow_one() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster.network.get_node(SLOW_HUB).hung_job_kind = Some(JobKind::StoreFlush);
+    assert!(workload.run_writers(&["hub-a", "hub-b"], 33) < 33 * OFFERED_RATE);
+    assert_eq!(
+        workload.run_writers(&["hub-a", "hub-b"], 3),
+        6 * OFFERED_RATE
+    );
+}
+
+#[test]
+fn a_hub_converges_after_one_peer_is_loaded_during_its_first_slow_flush() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(25.0);
+    workload.run_writers(&["hub-a"], 24);
+    workload.run_writers(&[], 60);
     assert_eq!(workload.count_missing(), 0);
 }

@@ -1,0 +1,38 @@
+# A slow hub missed the 60 s because of the minimum rate, or of its first slow flush
+
+**Found by** an audit (a model). Both cases had been filed as limits, and their tests had been changed to require the miss.
+
+## The minimum rate
+
+**Cause.** Each hub could always append about 40 small pushes a second. For 12 hubs that is six times the peak of 5,000 a minute, so at that load no push ever slowed down for a slow hub.
+
+**Fix.** Once a peer's backlog exceeds 25 s at its measured rate, the minimum falls to a 64th. The limit is then half of the peer's rate, as before. A peer with a recent flush of 5 s keeps the old minimum: such a flush stores whatever has
+arrived, so its measured rate would follow the limit down to nothing.
+
+The first version stopped small pushes for over 4 s when the rate fell, since a large push had been charged at the old rate. `a_delayed_large_push_does_not_block_small_http_pushes_of_its_token` showed it. The excess now becomes debt.
+
+Reporting such a hub as disconnected was not built. It would keep the fleet's speed, but the hub is connected, and would still lack the manifests.
+
+**Cost.** One serving hub that is slower than the load now sets the rate of all pushes, down to 4 KiB a second on each hub. The error and the log name it, and stopping it lifts the limit.
+
+## The first slow flush
+
+With flushes of 25 s and pushes of 5 MB a second for 24 s, in virtual time:
+
+| Change | Manifests that are missing 60 s after the last push |
+|---|---|
+| Pushes get the minimum rate while a stalled, responsive peer lacks 48 MiB, for up to 30 s after it was last current | 94 of 232 |
+| Also: its window grows at each tick, since no probe ends during a flush | 94 |
+| Also: the flush after a slow one of under 1 MiB takes up to 64 MiB | 28: what exceeded the windows missed the third flush too |
+| Also: the limit starts at 32 MiB, and that window is 48 MiB | 0 |
+
+**The wrong guess** was the window, here and [before](slow-flushes-disable-backpressure.md). The hub had received everything, but a flush took at most 16 MiB. A larger flush after every slow one was rejected: a disk of 1 MB a second would then need over 30 s, and count as hung.
+
+**Cost.** A hub with a hung disk delays pushes until 30 s after the hang, if they add up to 32 MiB by then. It holds up to 48 MiB of each peer's small batches in memory, instead of 24. Neither case was measured on real hubs.
+
+## Left
+
+A hub that is slow while it recovers still falls behind. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
+`a_slow_hub_converges_after_load_during_its_recovery` is expected to fail, as is `a_hub_whose_flushes_exceed_half_a_minute_converges`.
+
+**Tests.** `a_hub_that_is_slower_than_the_minimum_rate_converges` and `a_hub_converges_after_heavy_load_during_its_first_slow_flush` failed before. `a_hung_hub_delays_heavy_load_only_while_its_flush_may_be_a_slow_one` bounds the cost.
