@@ -49,7 +49,7 @@ Changes of voters with two entries, and five fixed voters with three terms, have
 | **One of 150 random schedules lost a commit.** Four voters shrank to two. A removed voter was rolled back, and got no entries again. Later a member was rolled back to the old configuration, and took its bound from the two removed hubs | A removed hub counts as silent, and a hub starts rounds only once it knows the members |
 
 The model could not find the last one: there, a rollback waits until every earlier one has caught up, whereas `weir cluster wait` looks only at members.
-A rolled-back hub that learns the members from equally old peers remains [a limit](../../docs/reference/limits.md).
+A rolled-back hub that learns the members from equally old peers remains [open](../bugs/landing/removed-hub-is-rolled-back.md).
 
 The rounds wait for `cluster finalize`, since 0.5.0 knows neither their messages nor the limit on terms. A campaign that voters of 0.5.0 let run ahead ends when its hubs next hear from the leader. No test covers one that stays cut off through a whole upgrade.
 

@@ -19,3 +19,5 @@ These were compared by reasoning. Only the last was built.
 Choosing well at formation is not enough: after 10 s without a site, its voters are replaced in the other two, which then hold three and two.
 So the leader also moves one voter at a time back, with the steps that it uses for a replacement. It does so only while all voters are reachable,
 because the group has four voters in between.
+
+If two of three sites have one hub each, [only three hubs vote](../bugs/landing/largest-site-has-half-of-the-voters.md).

@@ -61,6 +61,32 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 | Two former expected failures expect a refusal first: the import of a tree's `.git`, and the upgrade of a submodule in a private commit | Each then follows the error's hint, and makes its old assertion | Kept. A tester (a model) found it as strict |
 | `dead_hub_is_replaced_beside_a_draining_one` reads the draining state from `cluster status` | It failed 3 of 104 runs although the hub was draining. It looked that hub up in `client.toml`, which drops it if the removal is acknowledged. The assertion is the same | Kept. A tester (a model) found it as strict |
 
+## The changes of 0.6.0
+
+An audit (a model) listed these. A second model, which wrote none of them, read each and gave the verdict. It also made the repairs that name no commit, and those have had no further reader.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 787ddd6b: the history checker calls `msync` before it unmaps | It hid a hang of the product | The call is gone (471dbfd7) |
+| 5893d77b: its agents use a descriptor of a mounted tree, not its path | It hid the empty directory during a remount | Not restored when this was read |
+| 65b0b23b: the simulator waives liveness after a dead leader's demotion | It hid [a stall](../landing/demoted-voter-cannot-vote.md) | The waiver is gone. The seed no longer reaches the case, so a scripted test is the expected failure. The older waiver, for a hub that dies while the others lack a majority, still covers most such runs |
+| 7ab55067: eight expected failures became passing tests | The two of rollbacks are fair. Six required a broken promise | All six assert the promise again. [Two now pass](../replication/minimum-rate-outruns-slow-hub.md), and four are expected failures |
+| 280c12b4, 407b6086: commands pass `-C`, and "cannot enter directory" is retryable | They hid failures in a replaced mount | Not restored when this was read |
+| 3ee9f729: one hub's `pushed_by` is enough | It hid a fault | 985034e8 requires every hub's last answer, which is as strict as the promise |
+| df747255: the read-only sandbox and a planted bug were deleted | The set-up was wrong, and was not replaced | Not replaced when this was read |
+| 480c0d75, 246db4d1: failures during the inspection of disks are excused | Too wide: it excused pushes beside two running hubs | Without a majority it excuses only landings, pulls and the leader's other requests. It excuses the rest only while fewer than two hubs run |
+| 77b324fc: faults leave one copy of each ledger page | The old faults were wrong, but the run had also shown [a wrong answer](../replication/lost-ledger-page-hides-result.md) | Fixed in e35ceca5. `a_query_of_a_ledger_whose_page_no_hub_can_read_fails_on_both_hubs` has the double loss |
+| 72454edd: a refusal as reverted work may rest on one restored line | Right, since the leader refuses for one hunk. Comparing sets also accepts a tip that has the line elsewhere in the file. An exact check would repeat the product's diff | Kept, and too wide by that case |
+| e6d33063: on an unprotected branch, any of its commits may have undone the work | The old check was wrong, but this accepted commits from after the refusal | Only commits that existed then. The checker does not know which of them the leader had |
+| 7ad6e4bd: a task retries `DamagedWrite` | The router was wrong, and the waiver too wide | The wait goes only to the identity that wrote the commit, and the waiver is gone |
+| a9067ce3, 5373597b: what a leaf with a lost frame must acknowledge and pull | Fair: both need the injected fault and the leaf's own report | Kept |
+| The loss of a last frame waives P3 if the product's recovery reports none | Too wide: the product decided its own check | Only if the node was down, or had met an I/O error or a flipped bit. In those cases the product still decides |
+| 8a65b055: a mapped store waits for a paused daemon | It weakened no test, and left the failed writeback untested | 471dbfd7 replaced that code |
+| 44b73bac: 3 attempts of a race in place of 20 | Weaker, now that the untracked cache is back | 20 |
+| c7a1440f: three tests clone with `--no-git` | Fair. Each needs a leaf without some history, which a `.git` now fetches, and no assertion changed | Kept |
+
+After the repairs, 400 new seeds each of `rollback`, `data-loss`, `identities`, `landing` and `leaf-disks` had no violation.
+
 ## New tests
 
 Each was seen to fail without its fix.

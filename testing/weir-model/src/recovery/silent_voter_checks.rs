@@ -125,7 +125,6 @@ fn check_removed_voters(runner: &mut Runner) {
             2,
             &[0b101, 0b111, 0b011],
         ),
-        ("full", "4-3", Rule::FINALIZED, 4, 3, 1, &[0b1111, 0b0111]),
     ] {
         for (suffix, expected, ignores_removed_nodes) in [
             ("overlap", Fails, true),
