@@ -129,7 +129,7 @@ pub(super) fn wait_until_replicated(
 pub(super) fn wait_until_drained(
     cluster: &ClusterDirectory,
     hub: &HubAddress,
-    members: &[HubAddress],
+    plan: &Plan,
     force: bool,
     context: &CommandContext,
 ) -> ApiResult<()> {
@@ -147,7 +147,8 @@ pub(super) fn wait_until_drained(
         })
     };
     let deadline = Instant::now() + context.get_timeout();
-    let mut unreplicated_members = members.to_vec();
+    // A replacement that waits for `hub` has acknowledged nothing.
+    let mut unreplicated_members = plan.holders.clone();
     // It keeps its value while the hub does not answer.
     let mut has_last_copy = !force;
     loop {
@@ -159,7 +160,7 @@ pub(super) fn wait_until_drained(
             .flat_map(|status| &status.peers)
             .any(|peer| peer.connected);
         if let Some(status) = &status {
-            has_last_copy = !force && may_hold_last_copy(status, members);
+            has_last_copy = !force && may_hold_last_copy(status, &plan.members);
         }
         match status {
             Some(status) if status.state == NodeState::Removed => return Ok(()),

@@ -309,7 +309,7 @@ impl Reconfiguration {
         cluster.update_configs(&plan.members)?;
         match &plan.draining_hub {
             Some(hub) if !self.revokes_at_once => {
-                wait_until_drained(cluster, hub, &plan.members, self.force, context)?
+                wait_until_drained(cluster, hub, plan, self.force, context)?
             }
             // Until its revocation, backups and other removals count a dead hub as absent.
             None if !self.force && (membership.is_member(name) || membership.is_draining(name)) => {

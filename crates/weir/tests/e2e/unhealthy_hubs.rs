@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use weir_node::AdminConfig;
-use weir_sync::NodeState;
+use weir_sync::{NodeState, Removal};
 
 use crate::http::Api;
 use crate::restores::get_membership;
@@ -112,8 +112,9 @@ fn forced_replacement_does_not_wait_for_a_hub_that_only_the_administrator_reache
     cluster.wait_for_state("hub-1", NodeState::Serving);
     // It never starts, so only a removal that does not wait for it can succeed.
     let arguments = ["replace-hub", "hub-3", "hub-4=127.0.0.1:1", "--force"];
-    cluster.run_cluster_command(&arguments);
-    assert!(!get_membership(&cluster, "hub-1").is_member("hub-3"));
+    cluster.run_cluster_command(&arguments).expect_success();
+    let removal = get_membership(&cluster, "hub-1").get_removal("hub-3");
+    assert_eq!(removal, Some(Removal::Revoked));
 }
 
 #[test]
