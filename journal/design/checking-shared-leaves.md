@@ -43,7 +43,7 @@ A sandbox with a read-only token was meant to keep one, but its leaf refuses the
 | [A restored leaf served no content to its sandboxes](../bugs/working-trees/restored-leaf-serves-no-mounts.md) | Fixed |
 | [A pause broke a sandbox's command line of 0.5.0](../bugs/commands/older-command-line-cannot-parse-a-pause.md) | Fixed |
 | [A sandbox's command was forbidden during a remount](../bugs/working-trees/remount-forbids-a-connected-client.md) | Fixed |
-| [A write during a remount blocks the tree](../bugs/working-trees/write-during-a-remount-blocks-the-tree.md) | Open |
+| [A write during a remount blocks the tree](../bugs/working-trees/write-during-a-remount-blocks-the-tree.md) | Fixed in 0.7.0 |
 
 The first two needed no new check, only new seeds: `cargo test` always uses the same one.
 
@@ -57,4 +57,4 @@ The first two needed no new check, only new seeds: `cargo test` always uses the 
 ## Stalls that we did not explain
 
 Three times, on a machine with a load average of 200 to 370 and a saturated disk, a killed daemon or command kept its leaf's lock for 40 to 160 s. The checker reported that as endless retries, an unbounded wait, or `EIO` in a mount.
-One such process took 40 s to end after SIGKILL, and one stall hit two unrelated runs in the same minutes. So they were in the kernel, but we have no stack. The limits were not changed.
+One such process took 40 s to end after SIGKILL, and one stall hit two unrelated runs in the same minutes. So they were in the kernel, but we had no stack. The limits were not changed. [The cause was found later](../bugs/working-trees/killed-process-keeps-leaf-lock.md).

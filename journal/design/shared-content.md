@@ -35,6 +35,8 @@ I planned to decode blobs as the leaf follows `main`. At 40 new files a second, 
 
 ## How a stored file is served
 
+0.7.0 [removed passthrough](exact-mounted-files.md), which this section chose.
+
 The kernel binds an inode to one backing file while anything has it open. So with passthrough, a writer that arrives beside a reader needs a new inode, and the reader misses its bytes. 0.5.0 promises the results of a plain directory.
 I therefore tried to avoid passthrough for stored files, by pushing the object into the tree's page cache at `open` with `NOTIFY_STORE`. The commit "Share decoded blobs among mounted trees, and pass edits through" has all four ways.
 These are single runs on two cores of a machine with a load of about 100, so only large differences count. The objects existed already.

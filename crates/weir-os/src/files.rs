@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, IntoRawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -31,6 +31,39 @@ pub fn close_file(file: File) -> io::Result<()> {
 pub fn start_writeback(file: &File) {
     // SAFETY: the descriptor is open, and the call takes no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+/// Calls syncfs(2), on a thread whose only descriptor is `file` if that is possible.
+///
+/// The call waits for the writes of every process, for minutes on a busy disk, and no signal ends it. A killed process
+/// keeps the descriptors of that thread meanwhile, and with them their locks and connections.
+pub fn sync_file_system(file: BorrowedFd<'_>) -> io::Result<()> {
+    let descriptor = file.as_raw_fd();
+    let sync = || {
+        // SAFETY: `file` keeps the descriptor open.
+        match unsafe { libc::syncfs(descriptor) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    };
+    let isolate_and_sync = || {
+        let (last, flags) = (libc::c_uint::MAX, libc::CLOSE_RANGE_UNSHARE);
+        // SAFETY: the first call gives this thread its own table, and the thread uses no other descriptor.
+        unsafe {
+            if libc::syscall(libc::SYS_close_range, descriptor + 1, last, flags) == 0
+                && descriptor > 0
+            {
+                libc::syscall(libc::SYS_close_range, 0, descriptor - 1, 0);
+            }
+        }
+        sync()
+    };
+    std::thread::scope(|scope| {
+        match std::thread::Builder::new().spawn_scoped(scope, isolate_and_sync) {
+            Ok(thread) => thread.join().expect("the thread only makes system calls"),
+            Err(_) => sync(),
+        }
+    })
 }
 
 /// Makes the creations, renames and removals in the directory `path` durable.

@@ -195,7 +195,8 @@ impl System for Linux {
     }
 
     fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()> {
-        rustix::fs::syncfs(file)
+        let result = weir_os::files::sync_file_system(file);
+        result.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))
     }
 
     fn read_dirty_bytes(&self) -> Option<u64> {

@@ -15,3 +15,6 @@ The file then showed the new byte, also after forced checkouts, while `git statu
 
 **Why the pause was that long.** `munmap` waits for the writeback with the address space locked, which evidently stopped the checker's own thread that resumes the daemon. With the longer wait, one run of the tests stalled for ten minutes.
 The checker now calls `msync` before it unmaps, which waits without that lock. Any process that unmaps a first store still stops as a whole until the daemon answers.
+
+**Replaced in 0.7.0.** A tester (a model) measured that stall: a pause of 15 s blocked `munmap`, and every thread that maps memory, for 15.1 s. [The `open` now makes the copy](full-disk-drops-mapped-store.md), so a writeback needs no daemon,
+and the checker unmaps without `msync` again. The test is `unmapping_a_first_store_does_not_wait_for_a_paused_daemon` in `crates/weir/tests/e2e/working_tree/mounted_writebacks.rs`.

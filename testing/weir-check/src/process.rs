@@ -8,9 +8,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
+
+/// How often the stacks of a killed process that has not ended are printed.
+const SLOW_EXIT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A hub or a leaf's daemon. Dropping it sends SIGKILL.
 pub(crate) struct Process(Child);
@@ -63,7 +66,7 @@ impl Drop for Process {
 }
 
 /// A daemon or a mount's server that a command of this run has started.
-pub(crate) struct DetachedProcess(OwnedFd);
+pub(crate) struct DetachedProcess(OwnedFd, i32);
 
 impl DetachedProcess {
     /// Opens the process whose id is in `pid_path`. That id may have been reused, so the process must also have a file
@@ -74,7 +77,7 @@ impl DetachedProcess {
         let run_directory = leaf_directory.parent()?;
         let entries = fs::read_dir(format!("/proc/{pid}/fd")).ok()?;
         let mut paths = entries.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
-        (paths.any(|path| path.starts_with(run_directory))).then_some(Self(descriptor))
+        (paths.any(|path| path.starts_with(run_directory))).then_some(Self(descriptor, pid))
     }
 
     /// Sends a signal.
@@ -86,7 +89,23 @@ impl DetachedProcess {
     pub(crate) fn kill(self) -> Result<()> {
         // It may have ended by itself.
         let _ = self.send_signal(Signal::KILL);
-        retry_on_intr(|| poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None))?;
+        let timeout = Timespec::try_from(SLOW_EXIT_INTERVAL)?;
+        while retry_on_intr(|| poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&timeout)))?
+            == 0
+        {
+            print_kernel_stacks(self.1);
+        }
         Ok(())
+    }
+}
+
+/// Shows where the threads of the killed process `pid` wait. Only root may read that.
+fn print_kernel_stacks(pid: i32) {
+    let threads = fs::read_dir(format!("/proc/{pid}/task"));
+    for thread in threads.into_iter().flatten().flatten() {
+        let stack = fs::read_to_string(thread.path().join("stack")).unwrap_or_default();
+        if !stack.is_empty() {
+            eprintln!("killed thread {:?} has not ended:\n{stack}", thread.path());
+        }
     }
 }

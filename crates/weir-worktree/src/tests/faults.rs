@@ -233,7 +233,8 @@ impl System for SimulatedSystem {
         if is_simulating() {
             return Ok(());
         }
-        Linux.sync_file_system(file)
+        // `Linux` copies the descriptor table, and the kernel then refuses the leases of concurrent tests.
+        rustix::fs::syncfs(file)
     }
 
     fn read_boot_id(&self) -> io::Result<Vec<u8>> {

@@ -1,6 +1,7 @@
 //! The working tree's guarantees with real processes. weir-worktree's own tests cover every crash point.
 
 pub mod environments;
+mod mount_faults;
 pub mod mount_points;
 mod mounted_searches;
 mod mounted_writebacks;

@@ -1,0 +1,30 @@
+# A killed process kept its leaf's lock for minutes
+
+**Found by** the history checker, three times, on a machine with a load of 200 to 370.
+
+**How it showed.** For 40 to 160 s after a kill, no daemon could start and commands retried without end. Two unrelated runs stalled in the same minutes.
+
+**Reproducing it.** 300 kills of a daemon during a commit in a mounted tree, at a load of up to 240, gave at most 0.33 s. A run of the checker on the same machine then stalled. Its killed daemon was a zombie with one thread left:
+
+```
+wait_for_sync
+sync_once
+__se_sys_syncfs
+do_syscall_64
+```
+
+Two commands without a daemon had been running for 125 s, and had the same stack.
+
+**Cause.** A plain tree's flush calls `syncfs` for a large update, and for a file that has left its path. That call waits for every process's writes, and no signal ends it. Its thread shared the descriptor table, which holds the lock.
+
+**Fix.** The call runs on a thread whose only descriptor is the tree's root. It changes no file, so the next process may start beside it.
+
+**What stays.**
+
+- The killed process remains a zombie until the call returns.
+- A command without a daemon still waits for that call before it exits, whatever its `--timeout`, and holds the lock meanwhile. Abandoning the call could hide a writeback error, which the kernel reports once.
+- A killed process keeps the lock during an `fsync` of its own files, which took at most 0.24 s in those 300 kills. By the stacks there, it also waits for a request that a mount's server has already read, and so for a paused server.
+
+The checker now prints the kernel's stacks of a killed daemon or server every 10 s until it has ended.
+
+**Test.** `external_tools_show_that_a_thread_in_syncfs_holds_no_lock_or_connection` in `crates/weir/tests/e2e/working_tree/mount_faults.rs`. It counts that thread's descriptors, since a test cannot make the call slow and unkillable.

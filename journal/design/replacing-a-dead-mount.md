@@ -1,0 +1,38 @@
+# Replacing the mount of a killed server
+
+## Problem
+
+A server's state is in the `.weir` that its mount covers. So the dead mount was detached first, and the path [showed an empty, writable directory](../bugs/working-trees/write-during-a-remount-blocks-the-tree.md) until the next one.
+
+## Reaching the covered directory
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The `.weir` bind mount inside the dead mount | A lookup there needs the root's attributes, which any change of the root has invalidated |
+| `open_by_handle_at` | It needs `CAP_DAC_READ_SEARCH` and a file system with handles, which an overlay lacks by default |
+| A detached clone of the parent's mount | It can be the source of a bind mount only since Linux 6.15, and fails beside locked mounts |
+| **A thread with a private mount namespace, in which the dead mount is detached** | Chosen. The thread assembles the new mounts as before, and hands a detached clone of them over |
+
+The namespace costs a copy of the mount table, once for the process that starts the server and once for the server. Its descriptors have no path afterwards, so the server follows the root's parent instead.
+A process in a chroot cannot make its namespace private, and falls back to detaching first.
+
+## On top or beneath
+
+| Option | Verdict |
+|---|---|
+| Mount on top, as for a sandbox's view | A current directory keeps its path. But the dead mounts pile up, and the sandboxes' mounts below a leaf's first tree could never be detached |
+| **`MOVE_MOUNT_BENEATH`, and then detach the dead mount** | Chosen. Linux has it since 6.5, which mounted trees need anyway |
+
+## A current directory in the detached mount
+
+| Option | Verdict |
+|---|---|
+| Enter `$PWD` | A program that sets a child's directory often leaves its own `PWD`, so `checkout --force` could run in another tree |
+| Name the dead mount's device in the new one | Device numbers are reused at once |
+| **Name its unique mount id, in the new mount's source** | Chosen. The last eight ids are carried along. `df` shows a source such as `weir:2147483700` |
+
+## What went wrong
+
+The check for a server of another namespace first ran inside the private one, where it always held. Each command then waited 10 s before it started a server.
