@@ -259,6 +259,13 @@ impl Replica {
         })
     }
 
+    /// Sends a heartbeat to each follower now, if this hub leads.
+    pub(crate) fn send_heartbeats(&mut self) {
+        if self.flushes.has_flushed() {
+            self.node.raw.ping();
+        }
+    }
+
     pub(crate) fn advance_timers(
         &mut self,
         environment: &Environment,

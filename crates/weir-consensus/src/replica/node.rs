@@ -48,15 +48,6 @@ pub(crate) struct Node {
     held_votes: Vec<Message>,
 }
 
-impl super::Replica {
-    /// Sends a heartbeat to each follower now, if this hub leads.
-    pub(crate) fn send_heartbeats(&mut self) {
-        if self.flushes.has_flushed() {
-            self.node.raw.ping();
-        }
-    }
-}
-
 impl Node {
     pub(super) fn new(log: Log, bound: BoundState, nonce: u64) -> Self {
         let config = Config {

@@ -38,12 +38,6 @@ const MIN_SLOW_TENURE: Duration = Duration::from_secs(10);
 /// How long a transfer counts as recent.
 const TRANSFER_LIFETIME: Duration = Duration::from_secs(600);
 
-impl super::Branches {
-    pub(in crate::hub) fn get_leader(&self) -> Option<&str> {
-        self.consensus.get_leader()
-    }
-}
-
 /// The recent probes of one hub, oldest first, each with its send time and its round trip.
 #[derive(Default)]
 struct Link(VecDeque<(Time, Option<Duration>)>);

@@ -380,6 +380,10 @@ impl Branches {
         self.feed.poll(replica, self.records.shown(), shown_records);
     }
 
+    pub(super) fn get_leader(&self) -> Option<&str> {
+        self.consensus.get_leader()
+    }
+
     pub(super) fn list_voters(&self) -> Vec<String> {
         self.consensus.list_voters()
     }
