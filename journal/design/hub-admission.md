@@ -64,3 +64,45 @@ It says so in its Welcome, and to clients that send it frames. A leaf does not l
 | Start the existing rate limit at 0.5 s of lag | Not built. It takes 3 s to measure a rate, and any slow learner would limit all pushes |
 | The leader fetches a source by its id | Not built. The voters still need the landing's stream |
 | **A window of what the leader and the median voter have stored in the last 250 ms** | Chosen. It needs no estimate of a rate, and applies only within 10 s of a change of the tip log |
+
+## Measurements
+
+All are from eight cores of a virtual machine whose other cores were busy, with stores on tmpfs. The new builds had no LTO. Each handoff's new file was compared, and none was wrong. Each row is one run, unless it lists more.
+
+**Slow walks.** Three one-core hubs served 30 scoped leaves of six trees on the other five cores. Every task had forked 10,000 to 20,000 landings earlier, and the index of landings was absent or switched off.
+
+| Build | Offered a second | Completed; within 5 s | Most MB; threads | Elections; leaves' moves |
+|---|---|---|---|---|
+| 0.6.0 | 8, for 20 s | 4.0; 4.0 | 1,268; 136 | 3; 165 |
+| | Then 3 recent tasks, for 15 s | 0.2; none | 2,494; 189 | 0; 48 |
+| Only the bounds and the queries, with a budget of 8,192 lookups | 8, for 20 s | 6.8; 6.2 | 164; 21 | 0; 12 |
+| | Then 25, for 15 s | 9.7; 3.2 | 179; 21 | 0; 32 |
+| All of the above | 10, for 20 s | 9.6; 9.2 | 164; 18 | 0; 0 |
+| | Then 20 | 10.7; 3.6 | 169; 21 | 0; 0 |
+| | Then 40 | 12.4; 1.9 | 171; 21 | 0; 0 |
+
+A leader that was killed at 40 a second had a successor within 20 ms, which stayed. The median was normal again in the second 10 s after the load fell to 3 a second.
+
+**That run does not give the hubs' capacity.** We took the late handoffs for the hubs' queues, and made an update of `.git` stop asking after a refusal. That changed nothing measurable.
+With the index the hubs used one core in all, and the leaves still completed only 10 to 13 a second: their five cores were the limit.
+
+**A flood of pushes.** Five hubs shared two cores, three of them one. 2,000 wire clients pushed as fast as they were answered, for about 10 s of each run of 20 to 25 s. Real trees offered five handoffs a second, and landed each.
+
+| Build | Landed a second | A landing's p99, s | A handoff's p99, s | Transfers; elections |
+|---|---|---|---|---|
+| 0.6.0 | 2.3 | 10.1 | 3.1 | 2; 0 |
+| Only the bounds and the queries | 2.6, 2.2 | 8.8, 9.2 | 3.2, 3.9 | 1, 1; 0, 0 |
+| With the first window, and the busy signal | 4.3, 4.8 | 4.0, 2.6 | 3.6, 2.7 | 0, 0; **1, 1** |
+| With the final window, and heartbeats by the clock | 4.6, 5.0 | 2.1, 4.0 | **7.8, 6.6** | 0, 0; 0, 0 |
+
+So the flood now delays pushes instead of landings. A leaf's push probably waits for its turn among the hundreds of senders of its hub, which was not isolated.
+
+**A lone push** to three hubs took 2.79, 2.55 and 2.36 ms at p50, against 2.80, 2.57 and 2.49 for 0.6.0 in the same kind of build, alternately.
+At saturation the hubs acknowledged 6,520, 6,243 and 7,353 a second, against 6,618, 7,174 and 7,334 for the released 0.6.0, which has LTO.
+
+## What remains
+
+- No run has had hubs that were the bottleneck of cheap handoffs, and none has been at the fleet's size.
+- Replies that a wire client does not read are bounded for each connection, and not in sum.
+- A job's own parallel map starts threads that no class counts.
+- The leader's own jobs and its backlog of landings have [their own limits](landing-admission.md), and none on the sum of all connections.
