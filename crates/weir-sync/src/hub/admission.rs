@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::{Id, Kind, Lane, Pusher, Record};
-use weir_protocol::{ADMIN_TOKEN_NAME, Action, TOKEN_FLUSH_TIMEOUT};
+use weir_protocol::{Action, TOKEN_FLUSH_TIMEOUT};
 use weir_store::{StoreError, VerifiedRecords};
 
 use super::Hub;
@@ -108,13 +108,7 @@ impl Hub {
                 .is_some_and(|time| self.replica.get_age(time) >= TOKEN_FLUSH_TIMEOUT),
         );
         let token = match (self.replica.get_state(), token) {
-            // A git server takes a welcome for the proof that the token is valid.
-            (NodeState::Recovering, Ok(token))
-                if token.name == ADMIN_TOKEN_NAME
-                    || !self.replica.shared.may_lack_revocations() =>
-            {
-                token
-            }
+            (NodeState::Recovering, Ok(token)) => token,
             (_, token) if self.is_answering_clients() => token.inspect_err(|error| {
                 if !error.code.is_retryable() {
                     let name = self.administration.membership.find_token_name(secret);

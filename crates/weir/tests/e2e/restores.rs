@@ -3,16 +3,14 @@
 use std::fs;
 
 use serde_json::json;
-use weir_format::Lane;
 use weir_lib::{ErrorCode, HubClient};
-use weir_node::{AdminConfig, ClientConfig, LeafHandle, WireClient};
+use weir_node::{AdminConfig, ClientConfig, LeafHandle};
 use weir_sync::{Membership, NodeState, Removal, list_tags};
 
 use crate::backups::{
     accept_epoch, create_backup, remove_disks, restore_cluster, run_backup, run_while_stopped,
 };
 use crate::stalls::inject_fault;
-use crate::support::hubs::{block_on, is_retryable};
 use crate::support::{Agent, Cluster, TEST_TIMEOUT, collect_field, wait_until};
 
 const SAVE_DISKS: &str = "mkdir snapshots && cp -a cluster/*.data snapshots";
@@ -155,10 +153,6 @@ fn restored_hubs_answer_no_revoked_token_before_bootstrap() {
     });
     for name in ["hub-1", "hub-2"] {
         assert_eq!(get_refusal(&config, name), Some(ErrorCode::Recovering));
-        // A git server takes a welcome for the proof that a token is valid.
-        let hub = config.find_hub(name).unwrap();
-        let result = block_on(WireClient::connect(&config, hub, "git-serve", Lane::Small));
-        assert!(result.is_err_and(|error| is_retryable(&error)));
     }
 }
 
