@@ -539,6 +539,10 @@ paths:
                   type: array
                   items: { $ref: "#/components/schemas/Id" }
                 branches: { type: array, items: { type: string } }
+                tips:
+                  description: The commit that git has for each of some branches.
+                  type: object
+                  additionalProperties: { $ref: "#/components/schemas/Id" }
       responses:
         "200":
           description: The manifests that the commits may be, and the last git commit of each protected one of `branches`.
@@ -553,6 +557,14 @@ paths:
                   last_imports:
                     type: object
                     additionalProperties: { type: array, items: { $ref: "#/components/schemas/Id" } }
+                  merge_closing_ids:
+                    description: The manifests that close a commit from git on one of the branches, only because a landing's source descends from it.
+                    type: array
+                    items: { $ref: "#/components/schemas/Id" }
+                  current_branches:
+                    description: The branches of `tips` that need no new head.
+                    type: array
+                    items: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/blame:

@@ -8,6 +8,7 @@ mod commit;
 mod error;
 mod existing;
 mod export;
+mod former_heads;
 mod id_map;
 mod import;
 mod lfs;

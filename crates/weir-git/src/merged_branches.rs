@@ -4,11 +4,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_format::Id;
+use weir_history::MAX_COMPARED_CLOSED_HEAD_COUNT;
 
 use crate::commit::is_from_git;
 use crate::{Bridge, Result, TimeQuery};
 
 impl Bridge<'_> {
+    /// As [`Self::select_merge_closings`], for the newest closed heads of `branches`.
+    pub(crate) fn list_merge_closings<'a>(
+        &self,
+        branches: impl IntoIterator<Item = &'a str>,
+    ) -> Result<BTreeSet<Id>> {
+        let mut closed_ids = Vec::new();
+        for branch in branches {
+            let heads = self.store.list_heads(Some(branch), false)?.into_iter();
+            let ids = heads.filter(|head| head.closed).map(|head| head.id);
+            closed_ids.extend(ids.take(MAX_COMPARED_CLOSED_HEAD_COUNT));
+        }
+        self.select_merge_closings(closed_ids)
+    }
+
     /// Returns those of the closed `heads` that close a commit from git because a landing's source descends from it. The
     /// repository must be whole.
     pub(crate) fn select_merge_closings(

@@ -8,7 +8,7 @@ use weir_protocol::BranchRecord;
 
 use crate::commit::{REF_EXTENSION, is_from_git};
 use crate::export::find_landed_source;
-use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
+use crate::{Bridge, ImportMatches, Result, Warning, WarningKind, skip_ref_manifests};
 
 pub(crate) struct RefManifestWriter<'a> {
     pub bridge: &'a Bridge<'a>,
@@ -39,13 +39,12 @@ enum RefAction {
 impl RefManifestWriter<'_> {
     /// Gives `branch` a manifest at the commit `tip` and returns it, and closes the older heads that `tip` descends
     /// from. Any other head stays open: it is work that git lacks. So does the tip in the branch's `record`.
-    /// `merge_closing_ids` is that of [`crate::ImportMatches`].
     pub(crate) fn advance_branch(
         &self,
         branch: &str,
         tip: Id,
         record: Option<&BranchRecord>,
-        merge_closing_ids: &BTreeSet<Id>,
+        matches: &ImportMatches,
         warnings: &mut impl Extend<Warning>,
     ) -> Result<Id> {
         let history = self.bridge.history;
@@ -64,14 +63,12 @@ impl RefManifestWriter<'_> {
             && self.bridge.is_visible(id)?
             && heads.iter().all(|head| head.id != id)
         {
-            if let Some(head) = self.find_open_head(branch, tip)? {
+            if let Some(head) = self.bridge.find_open_head(branch, tip)? {
                 id = head;
-            } else if self.was_moved_by_git(
-                branch,
-                id,
-                heads.iter().map(|head| head.id),
-                merge_closing_ids,
-            )? && !self.has_landed_descendant(branch, tip)?
+            } else if !matches.current_branches.contains(branch)
+                && self
+                    .bridge
+                    .is_rewound(branch, id, &heads, &matches.merge_closing_ids)?
             {
                 let pointer =
                     self.build_new_pointer(&tree, branch, RefAction::Point, get_time(&tree))?;
@@ -110,89 +107,6 @@ impl RefManifestWriter<'_> {
             }
         }
         Ok(id)
-    }
-
-    fn find_open_head(&self, branch: &str, commit: Id) -> Result<Option<Id>> {
-        for head in self.bridge.store.list_heads(Some(branch), true)? {
-            if skip_ref_manifests(self.bridge.history, head.id)? == commit {
-                return Ok(Some(head.id));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns whether the former head `id` was retired only by what imports and git pushes wrote. If a commit,
-    /// `weir land` or `weir close` continues it or a pointer to it, or closes a descendant, git is merely behind.
-    fn was_moved_by_git(
-        &self,
-        branch: &str,
-        id: Id,
-        heads: impl Iterator<Item = Id>,
-        merge_closing_ids: &BTreeSet<Id>,
-    ) -> Result<bool> {
-        let history = self.bridge.history;
-        let commit = skip_ref_manifests(history, id)?;
-        let mut stack = Vec::from_iter(heads);
-        let mut seen_ids = HashSet::from([commit]);
-        while let Some(current_id) = stack.pop() {
-            if !seen_ids.insert(current_id) || !self.bridge.is_visible(current_id)? {
-                continue;
-            }
-            let manifest = history.read_manifest(current_id)?;
-            let header = manifest.header();
-            if header.branch != branch {
-                continue;
-            }
-            if !is_from_git(header) && !merge_closing_ids.contains(&current_id) {
-                if header.closed
-                    && history.find_independent_heads(&[current_id, commit])? == [current_id]
-                {
-                    return Ok(false);
-                }
-                for &parent in &header.parents {
-                    if self.bridge.is_visible(parent)?
-                        && skip_ref_manifests(history, parent)? == commit
-                    {
-                        return Ok(false);
-                    }
-                }
-            }
-            stack.extend(&header.parents);
-        }
-        Ok(true)
-    }
-
-    /// Returns whether an open head of `branch` descends from `commit` and has landed. The leader closes a source
-    /// only after it has answered for the landing.
-    fn has_landed_descendant(&self, branch: &str, commit: Id) -> Result<bool> {
-        let history = self.bridge.history;
-        let is_ancestor = |ancestor, id| -> Result<bool> {
-            Ok(history.find_independent_heads(&[ancestor, id])? == [id])
-        };
-        let records = self.bridge.store.list_branch_records()?;
-        for head in self.bridge.store.list_heads(Some(branch), true)? {
-            if !is_ancestor(commit, head.id)? {
-                continue;
-            }
-            for mut id in records.iter().filter_map(BranchRecord::get_tip) {
-                if !self.bridge.is_visible(id)? || !is_ancestor(head.id, id)? {
-                    continue;
-                }
-                // A merge in git closes nothing, so git may still rewind the branch.
-                while let manifest = history.read_manifest(id)?
-                    && let Some(parent) = history.find_first_parent(manifest.header())?
-                {
-                    let header = manifest.header();
-                    if header.get_landing_term().is_some()
-                        && header.parents.last() == Some(&head.id)
-                    {
-                        return Ok(true);
-                    }
-                    id = parent;
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Returns the manifests that close every open head of `branch`, or else delete its landed commit.
@@ -340,6 +254,27 @@ impl RefManifestWriter<'_> {
 }
 
 impl Bridge<'_> {
+    /// Returns whether an import of `branch` at the commit `tip` needs no new head. The repository must be whole.
+    pub(crate) fn is_branch_current(
+        &self,
+        branch: &str,
+        tip: Id,
+        merge_closing_ids: &BTreeSet<Id>,
+    ) -> Result<bool> {
+        if !self.is_visible(tip)? {
+            return Ok(false);
+        }
+        let tree = self.history.load_tree(tip)?;
+        let mut id = tip;
+        if get_header(&tree).branch != branch {
+            id = build_manifest(&tree, branch, RefAction::Point, get_time(&tree))?.id();
+        }
+        let heads = self.store.list_heads(Some(branch), false)?;
+        Ok(self.is_visible(id)?
+            && (self.find_open_head(branch, tip)?.is_some()
+                || !self.is_rewound(branch, id, &heads, merge_closing_ids)?))
+    }
+
     /// Points a fork of the protected `branch` at the first of `sources`, unless one of them is an open head. CI checks
     /// only those. `sources` are those of a [`crate::RefChange::Landing`].
     pub fn open_fork(&self, branch: &str, sources: &[Id], sink: &dyn RecordSink) -> Result<()> {
@@ -348,7 +283,7 @@ impl Bridge<'_> {
         };
         let tree = self.history.load_tree(commit)?;
         let writer = RefManifestWriter { bridge: self, sink };
-        if writer
+        if self
             .find_open_head(&get_header(&tree).branch, commit)?
             .is_none()
         {

@@ -6,7 +6,7 @@ use weir_format::limits::MAX_BRANCH_BYTES;
 use weir_format::{Id, validate_branch};
 use weir_history::RecordSink;
 
-use super::{ImportOptions, ImportReport, ImportedBranch, ParsedStream, Revision};
+use super::{ImportMatches, ImportOptions, ImportReport, ImportedBranch, ParsedStream, Revision};
 use crate::ref_manifests::RefManifestWriter;
 use crate::{Bridge, GitError, Result, Warning, WarningKind};
 
@@ -123,7 +123,7 @@ pub(super) fn assign_branches(
 pub(super) fn update_heads(
     bridge: &Bridge<'_>,
     tips: BTreeMap<String, Id>,
-    merge_closing_ids: &BTreeSet<Id>,
+    matches: &ImportMatches,
     sink: &dyn RecordSink,
     warnings: &mut BTreeSet<Warning>,
 ) -> Result<Vec<ImportedBranch>> {
@@ -132,7 +132,7 @@ pub(super) fn update_heads(
     let mut branches = Vec::new();
     for (branch, tip) in tips {
         let record = records.iter().find(|record| record.branch == branch);
-        let id = writer.advance_branch(&branch, tip, record, merge_closing_ids, warnings)?;
+        let id = writer.advance_branch(&branch, tip, record, matches, warnings)?;
         branches.push(ImportedBranch { branch, id });
     }
     sink.flush()?;

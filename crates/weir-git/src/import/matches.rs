@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use weir_format::{Id, Kind, Manifest};
-use weir_history::{History, MAX_COMPARED_CLOSED_HEAD_COUNT};
+use weir_history::History;
 
 use super::last_import::find_last_import;
 use super::manifests::build_time_query;
@@ -28,6 +28,9 @@ pub struct ImportQuery {
     pub ancestors: BTreeSet<Id>,
     /// The names of branches.
     pub branches: BTreeSet<String>,
+    /// The stored commit of each of some branches. A hub of 0.6.0 refuses this field.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub tips: BTreeMap<String, Id>,
 }
 
 /// The answer to an [`ImportQuery`].
@@ -40,6 +43,9 @@ pub struct ImportMatches {
     /// The manifests that close a commit from git on one of the branches, only because a landing's source descends from it.
     #[serde(default)]
     pub merge_closing_ids: BTreeSet<Id>,
+    /// The branches of [`ImportQuery::tips`] that need no new head. A scoped leaf lacks the heads that show it.
+    #[serde(default)]
+    pub current_branches: BTreeSet<String>,
 }
 
 /// Answers a query for the whole repository, and makes the manifests of the answer visible.
@@ -79,18 +85,23 @@ pub fn match_import(
             matches.last_imports.insert(record.branch, vec![id]);
         }
     }
-    let mut closed_ids = Vec::new();
-    for branch in &query.branches {
-        let heads = catalog.list_heads(Some(branch), false)?.into_iter();
-        let ids = heads.filter(|head| head.closed).map(|head| head.id);
-        closed_ids.extend(ids.take(MAX_COMPARED_CLOSED_HEAD_COUNT));
-    }
     let bridge = Bridge {
         store: catalog,
         history,
         report_progress: &|_| Ok(()),
     };
-    matches.merge_closing_ids = bridge.select_merge_closings(closed_ids)?;
+    matches.merge_closing_ids = bridge.list_merge_closings(
+        query
+            .branches
+            .iter()
+            .chain(query.tips.keys())
+            .map(String::as_str),
+    )?;
+    for (branch, &tip) in &query.tips {
+        if bridge.is_branch_current(branch, tip, &matches.merge_closing_ids)? {
+            matches.current_branches.insert(branch.clone());
+        }
+    }
     Ok(matches)
 }
 
@@ -139,6 +150,25 @@ pub(super) fn fetch_matches<'a>(
         matches.merge_closing_ids.extend(answer.merge_closing_ids);
     }
     Ok(matches)
+}
+
+/// Returns [`ImportMatches::current_branches`] for `tips`.
+pub(super) fn fetch_current_branches(
+    tips: &BTreeMap<String, Id>,
+    options: &ImportOptions<'_>,
+) -> Result<BTreeSet<String>> {
+    let mut branches = BTreeSet::new();
+    let Some(matcher) = options.matcher else {
+        return Ok(branches);
+    };
+    for tips in Vec::from_iter(tips.clone()).chunks(MAX_QUERY_BRANCH_COUNT) {
+        let query = ImportQuery {
+            tips: tips.iter().cloned().collect(),
+            ..ImportQuery::default()
+        };
+        branches.extend(matcher(query)?.current_branches);
+    }
+    Ok(branches)
 }
 
 /// Makes visible each manifest that has one of the `texts`, and loads those.

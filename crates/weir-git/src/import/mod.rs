@@ -162,7 +162,7 @@ impl Bridge<'_> {
         options: &ImportOptions,
     ) -> Result<PreparedCommits> {
         let plan = branches::assign_branches(&mut stream, options)?;
-        let matches = matches::fetch_matches(&stream.commits, plan.tips.keys(), options)?;
+        let mut matches = matches::fetch_matches(&stream.commits, plan.tips.keys(), options)?;
         let built =
             manifests::build_manifests(self, repository, &mut stream, &plan.commit_branches)?;
         if let Some(path) = built
@@ -206,21 +206,21 @@ impl Bridge<'_> {
                 matches::check_descent(self, branch, get_id(tip), &built.new_manifests, ids)?;
             }
         }
+        let tips = (plan.tips.into_iter())
+            .map(|(branch, tip)| (branch, get_id(tip)))
+            .collect();
+        matches.current_branches = matches::fetch_current_branches(&tips, options)?;
         let commits = StoredCommits {
             imported_count: built.new_manifests.len(),
             existing_count: built.ids.len() - built.new_manifests.len(),
-            tips: plan
-                .tips
-                .into_iter()
-                .map(|(branch, tip)| (branch, get_id(tip)))
-                .collect(),
+            tips,
             refs: stream
                 .refs
                 .into_iter()
                 .map(|(name, target)| (name, target.map(get_id)))
                 .collect(),
             annotations: stream.annotations,
-            merge_closing_ids: matches.merge_closing_ids,
+            matches,
             warnings: stream.warnings,
         };
         Ok(PreparedCommits {
@@ -265,7 +265,7 @@ pub(crate) struct StoredCommits {
     existing_count: usize,
     /// The commit of each git branch, by its name in weir.
     tips: BTreeMap<String, Id>,
-    merge_closing_ids: BTreeSet<Id>,
+    matches: ImportMatches,
     /// The commit of each ref, if it names one.
     pub refs: BTreeMap<String, Option<Id>>,
     pub annotations: HashMap<String, Vec<u8>>,
@@ -289,7 +289,7 @@ impl StoredCommits {
             branches: branches::update_heads(
                 bridge,
                 std::mem::take(&mut self.tips),
-                &self.merge_closing_ids,
+                &self.matches,
                 sink,
                 &mut self.warnings,
             )?,

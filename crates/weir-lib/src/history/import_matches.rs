@@ -24,7 +24,13 @@ pub(crate) fn fetch_import_matches(
     let branches = query.branches.clone();
     let mut matches = if leaf.node.store().is_scoped() {
         ask_hubs(session, context, MATCH_TIMEOUT, |hub| {
-            hub.match_import(&query).map_err(explain_absent_route)
+            match hub.match_import(&query) {
+                // The hub runs 0.6.0, so the leaf decides from its own heads.
+                Err(error) if error.code == ErrorCode::InvalidInput && !query.tips.is_empty() => {
+                    Ok(ImportMatches::default())
+                }
+                result => result.map_err(explain_absent_route),
+            }
         })?
     } else {
         // Every manifest is visible already.

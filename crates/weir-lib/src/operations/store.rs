@@ -96,6 +96,9 @@ pub struct StoreResult {
     pub imported_ids: Vec<Option<Id>>,
     /// The git commits.
     pub git_ids: Vec<String>,
+    /// The names of branches.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub branches: Vec<String>,
     /// The manifests.
     pub ids: Vec<Id>,
     /// The last imports of the protected branches.
@@ -178,6 +181,7 @@ impl Operation for StoreRequest {
             Self::MatchImport(ref query) => {
                 let matches = fetch_import_matches(query.clone(), session, context)?;
                 result.last_imports = matches.last_imports;
+                result.branches = Vec::from_iter(matches.current_branches);
                 result.ids = Vec::from_iter(matches.merge_closing_ids);
             }
             Self::ListBranchRecords => {

@@ -63,6 +63,7 @@ impl RemoteStore {
         Ok(ImportMatches {
             last_imports: result.last_imports,
             merge_closing_ids: result.ids.into_iter().collect(),
+            current_branches: result.branches.into_iter().collect(),
             ..ImportMatches::default()
         })
     }

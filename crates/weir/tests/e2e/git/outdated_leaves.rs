@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::support::{Agent, Cluster, collect_field, get_string, run_git};
+use crate::support::{Agent, Cluster, collect_field, get_string, run_git, wait_until};
 
 const LEAF_OPTIONS: [&[&str]; 4] = [
     &[],
@@ -282,5 +282,38 @@ fn scoped_import_keeps_new_refs_of_commits_outside_its_scope() {
         for (name, expected) in [("v1", "100"), ("release", "120")] {
             assert_eq!(agent.run_json(&["cat", name, "file"])["content"], expected);
         }
+    }
+}
+
+#[test]
+fn import_of_an_unchanged_source_changes_no_head_on_any_leaf() {
+    let cluster = Cluster::start(2);
+    let source = create_source(&cluster);
+    commit_in_source(&cluster, None, "base");
+    for branch in ["landed", "continued", "open"] {
+        let stream = format!(
+            "commit refs/heads/{branch}\ncommitter A <a> 2 +0000\ndata 0\nfrom main^0\nM 644 inline {branch}\ndata 0\n"
+        );
+        run_git(&source, &["fast-import"], stream.as_bytes());
+    }
+    let agent = cluster.clone_agent("agent", &[]);
+    let import_arguments = ["git", "import", "../source", "--push"];
+    agent.run_json(&import_arguments);
+    agent.run_json(&["checkout", "landed"]);
+    agent.run_json(&["land"]);
+    agent.run_json(&["checkout", "continued"]);
+    agent.write_file("more", "");
+    agent.commit_and_push("Continue");
+    let list_heads = || {
+        agent.run_json(&["pull"]);
+        collect_field(&agent.run_json(&["heads", "--open"])["leaves"], "id")
+    };
+    wait_until("the landed branch is closed", || list_heads().len() == 3);
+    let expected = list_heads();
+    for (index, options) in LEAF_OPTIONS.into_iter().enumerate() {
+        cluster
+            .clone_agent(&format!("importer-{index}"), options)
+            .run_json(&import_arguments);
+        assert_eq!(list_heads(), expected, "{options:?}");
     }
 }
