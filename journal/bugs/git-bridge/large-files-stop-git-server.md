@@ -13,3 +13,4 @@
 **Cost.** Files over 32 MiB get no deltas in a mirror or an export.
 
 **Test.** `export_streams_a_file_that_exceeds_the_memory_of_git`, in crates/weir/tests/e2e/git_server/mirror.rs.
+`push_to_main_succeeds_while_the_export_of_a_task_fails` is an expected failure.

@@ -13,3 +13,4 @@
 **Cost.** One listing for each batch with an absent object.
 
 **Test.** `external_tools_a_new_mirror_has_the_object_of_an_agents_open_branch`, in crates/weir/tests/e2e/git_server/lfs.rs.
+`external_tools_a_new_mirror_has_the_object_of_an_agents_closed_branch` is an expected failure.

@@ -222,3 +222,20 @@ fn external_tools_a_new_mirror_has_the_object_of_an_agents_open_branch() {
     let other_server = Server::start(&cluster, "other-server");
     assert!(is_downloadable(&other_server, &person.token));
 }
+
+#[test]
+#[ignore = "needs curl"]
+#[should_panic(expected = "known issue: a new mirror lacks the LFS objects of unlisted branches")]
+fn external_tools_a_new_mirror_has_the_object_of_an_agents_closed_branch() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    crate::git_directory::start_task(&agent, "task");
+    agent.write_file(".gitattributes", "*.bin filter=lfs\n");
+    agent.write_file("model.bin", CONTENT);
+    let id = agent.commit_and_push("Add a model");
+    agent.run_json(&["close", &id, "--push"]);
+    let other_server = Server::start(&cluster, "other-server");
+    assert!(
+        is_downloadable(&other_server, &person.token),
+        "known issue: a new mirror lacks the LFS objects of unlisted branches"
+    );
+}

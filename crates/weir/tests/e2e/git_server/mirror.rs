@@ -170,3 +170,20 @@ fn export_streams_a_file_that_exceeds_the_memory_of_git() {
     ]);
     assert_eq!(person.list_remote_branches(), ["main", "task"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the failed export of one branch fails every push")]
+fn push_to_main_succeeds_while_the_export_of_a_task_fails() {
+    let (_cluster, agent, mut server, person) = start_repository(2);
+    restart_without_file_size_signal(&mut server, &person);
+    limit_file_size(&server, Some(8 << 20));
+    crate::git_directory::start_task(&agent, "task");
+    agent.write_file("large", generate_bytes("large", 12 << 20));
+    agent.commit_and_push("Add a large file");
+    person.commit_file("small", "");
+    assert_eq!(
+        person.try_git(&["push"]).exit_status,
+        Some(0),
+        "known issue: the failed export of one branch fails every push"
+    );
+}
