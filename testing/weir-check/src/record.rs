@@ -209,6 +209,8 @@ pub enum Expectation {
     GitStatus,
     /// A tree of a shared leaf has its checkout with its own edits, and none of another tree.
     TreeContent,
+    /// The `push` of a shared leaf fails, and names a commit that no token of the leaf can send.
+    UnpushedCommit,
 }
 
 /// A fault of one process of the shared leaf.

@@ -46,6 +46,14 @@ pub(crate) fn add_tree(cli: &Cli, directory: &Path, revision: &str) -> Result<()
         .map(drop)
 }
 
+/// Gives the tree in `directory` the token that its file has now.
+pub(crate) fn set_token(cli: &Cli, directory: &Path) -> Result<()> {
+    let [root, token_path] =
+        [directory, &get_token_path(directory)].map(|path| path.display().to_string());
+    cli.run_with_retries(&["worktree", "set-token", &root, "--token-file", &token_path])
+        .map(drop)
+}
+
 /// Returns once a daemon has mounted the tree in `directory`.
 pub(crate) fn wait_until_mounted(directory: &Path) -> Result<()> {
     let deadline = Instant::now() + Duration::from_millis(CONVERGENCE_LIMIT);

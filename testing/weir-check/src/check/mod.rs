@@ -115,6 +115,7 @@ fn check_responses(history: &History, report: &mut Report) {
                 Expectation::LandingNeedsMajority => "P6.landed_without_majority",
                 Expectation::ConfirmationNeedsMajority => "P6.confirmed_without_majority",
                 Expectation::PulledHead => "interface.incomplete_pull",
+                Expectation::UnpushedCommit => "P5.unreported_commit",
                 Expectation::ConfinedAccess => "token.not_confined",
                 Expectation::GitStatus => "I14.wrong_status",
                 Expectation::TreeContent => "I15.wrong_tree",

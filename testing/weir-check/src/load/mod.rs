@@ -89,7 +89,7 @@ impl Session {
 
     /// Repeats a request until it has a final answer, and records the retryable failures. `send` also returns the node
     /// that it asked. Returns `None` once the session has reached `last_phase`.
-    fn send_until_answered<T>(
+    pub(crate) fn send_until_answered<T>(
         &self,
         last_phase: Phase,
         request: &str,

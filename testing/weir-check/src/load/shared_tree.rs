@@ -43,6 +43,8 @@ pub(crate) struct SharedTree {
     pub name: String,
     /// The directory whose `.weir/mount` its server has, if it is mounted.
     pub server_root: Option<PathBuf>,
+    /// Is false while the hubs refuse its token's writes, so that its commits stay in the leaf's outbox.
+    pub can_push: bool,
     /// Counts each kill of the mount's server and each new mount, so it is odd while there is none.
     pub mount_generation: AtomicU64,
 }
@@ -178,7 +180,7 @@ impl SharedAgent<'_> {
             let branch = format!("{}/{:x}", self.tree.name, self.random.random::<u64>());
             match self.random.random_range(0..8) {
                 0 => self.check_out_passed_tip(&branch),
-                1 => self.land_task(&branch),
+                1 if self.tree.can_push => self.land_task(&branch),
                 _ => self.continue_handoff(&branch),
             };
         }
@@ -267,7 +269,8 @@ impl SharedAgent<'_> {
         if tree.0 == base.0 {
             return Some(());
         }
-        if self.tree.cli.is_sandboxed && self.random.random_ratio(1, 8) {
+        let is_confined = self.tree.cli.is_sandboxed && self.tree.can_push;
+        if is_confined && self.random.random_ratio(1, 8) {
             self.expect_refusal(
                 &[&arguments[..], &["--branch", &format!("other-{branch}")]].concat(),
             )?;
@@ -276,7 +279,10 @@ impl SharedAgent<'_> {
             message: branch.to_owned(),
             tree: tree.compute_digest(),
         });
-        let (start, should_push) = (recorder.get_time(), self.random.random::<bool>());
+        let (start, should_push) = (
+            recorder.get_time(),
+            self.tree.can_push && self.random.random(),
+        );
         arguments.extend(should_push.then_some("--push"));
         let document = self.run_command(&arguments)?;
         let id = self.get_id(&document)?;
@@ -292,7 +298,7 @@ impl SharedAgent<'_> {
             handoffs.insert(1, (document["id"].as_str()?.to_owned(), tree.clone()));
         }
         self.compare_tree(&tree, &tree)?;
-        if self.tree.cli.is_sandboxed && self.random.random_ratio(1, 8) {
+        if is_confined && self.random.random_ratio(1, 8) {
             recorder.record_event(Event::ForbiddenLanding { source: id });
             self.expect_refusal(&["land"])?;
         }

@@ -30,7 +30,7 @@ pub(crate) struct Token {
 
 /// Creates a token whose name starts with `prefix`, and returns the name and the response. An attempt with an unknown
 /// outcome may have taken its name, so each has another.
-pub(super) fn create_unique_token(
+pub(crate) fn create_unique_token(
     session: &Session,
     operator: &Cli,
     prefix: &str,

@@ -17,20 +17,21 @@ use rustix::process::Signal;
 
 use super::faults::sleep_randomly;
 use crate::check::CONVERGENCE_LIMIT;
-use crate::client::{Cli, load_hubs};
+use crate::client::{Cli, get_field, load_hubs};
 use crate::landing_files::{MAIN_BRANCH, get_path};
 use crate::load::api::Writer;
 use crate::load::shared_tree::{SEARCHED_DIRECTORY, SharedAgent, SharedTree};
-use crate::load::token::Issuer;
+use crate::load::token::{Issuer, create_unique_token};
 use crate::machine::{Phase, Session, add_worktree};
 use crate::process::DetachedProcess;
-use crate::record::{Event, ProcessFault};
+use crate::record::{Event, Expectation, Id, ProcessFault};
 use crate::sandbox::{self, TREE_TOKEN_PREFIX};
 use crate::tree::{Tree, generate_text};
 
 const NODE_NAME: &str = "shared";
 const RECLONE_AFTER: &str = "20 kB";
 const SEARCHED_FILE_COUNT: usize = 96;
+const PUSH_TIMEOUT_SECONDS: u64 = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After this long without a new mount, a command has to make it: the daemon may not have used the tree.
 const REMOUNT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,14 +47,18 @@ enum TreeKind {
     Plain,
     Mounted,
     Sandbox,
+    /// A sandbox whose token the hubs refuse for writes until the load stops. The token's text does not show that, so the
+    /// leaf stores its commits, and each reclone must copy them.
+    RefusedSandbox,
 }
 
-const TREE_KINDS: [TreeKind; 5] = [
+const TREE_KINDS: [TreeKind; 6] = [
     TreeKind::Plain,
     TreeKind::Mounted,
     TreeKind::Mounted,
     TreeKind::Sandbox,
     TreeKind::Sandbox,
+    TreeKind::RefusedSandbox,
 ];
 
 /// Dropping it unmounts the trees and stops the daemon.
@@ -64,6 +69,10 @@ pub(super) struct SharedLeaf<'a> {
     /// The commit with the searched files.
     base: String,
     base_tree: Tree,
+    /// The secret of the token of a [`TreeKind::RefusedSandbox`].
+    refused_secret: String,
+    /// The directory and the commit of such a tree, which was removed before the load.
+    removed_tree: Option<(PathBuf, Id)>,
 }
 
 impl<'a> SharedLeaf<'a> {
@@ -100,7 +109,13 @@ impl<'a> SharedLeaf<'a> {
             "--depth",
             "1",
         ])?;
+        let read_only = |_: &str| vec!["--read-only".to_owned()];
+        let (_, document) = create_unique_token(session, operator, "refused", read_only)
+            .context("no token was created")?;
         let mut leaf = Self {
+            refused_secret: get_field(&document, "token")
+                .map_err(|failure| anyhow!("{failure:?}"))?,
+            removed_tree: None,
             session,
             cli: Cli::new(&operator.binary, &directory, NODE_NAME),
             trees: Vec::new(),
@@ -110,27 +125,91 @@ impl<'a> SharedLeaf<'a> {
         let prefix = format!("{TREE_TOKEN_PREFIX}{NODE_NAME}");
         let issuer =
             Issuer::create(session, operator, &prefix, &[]).context("no issuer was created")?;
+        leaf.remove_refused_tree(&issuer)?;
         for (index, kind) in TREE_KINDS.into_iter().enumerate() {
             leaf.add_tree(&issuer, format!("{NODE_NAME}-{index}"), kind)?;
         }
         Ok(leaf)
     }
 
+    /// Adds a [`TreeKind::RefusedSandbox`], commits in it, and removes it by force.
+    fn remove_refused_tree(&mut self, issuer: &Issuer) -> Result<()> {
+        let (name, recorder) = (format!("{NODE_NAME}-removed"), &self.session.recorder);
+        self.add_tree(issuer, name.clone(), TreeKind::RefusedSandbox)?;
+        let cli = &self.trees[0].cli;
+        let (mut tree, branch) = (self.base_tree.clone(), format!("{name}/task"));
+        let text = generate_text(&mut self.session.create_random(&name), 4);
+        tree.set_file(format!("{SEARCHED_DIRECTORY}0"), text);
+        tree.write_changes(&self.base_tree, &cli.directory)?;
+        recorder.record_event(Event::Intent {
+            message: branch.clone(),
+            tree: tree.compute_digest(),
+        });
+        let document = cli.run_with_retries(&["commit", "-m", &branch, "--branch", &branch])?;
+        let id = get_field(&document, "id").map_err(|failure| anyhow!("{failure:?}"))?;
+        recorder.record_event(Event::SharedCommit { id });
+        let path = cli.directory.display().to_string();
+        (self.cli).run_with_retries(&["worktree", "remove", "--force", &path])?;
+        self.removed_tree = self.trees.pop().map(|tree| (tree.cli.directory, id));
+        Ok(())
+    }
+
+    /// Checks that the leaf's `push` names the removed tree's commit, and then gives each refused commit a token.
+    fn send_refused_commits(&self) -> Result<()> {
+        for tree in self.trees.iter().filter(|tree| !tree.can_push) {
+            sandbox::set_token(&self.cli, &tree.cli.directory)?;
+        }
+        let (directory, id) = self.removed_tree.as_ref().context("no tree was removed")?;
+        let send = || {
+            (
+                NODE_NAME.to_owned(),
+                self.cli.run_command(PUSH_TIMEOUT_SECONDS, &["push"]),
+            )
+        };
+        let response = self
+            .session
+            .send_until_answered(Phase::Finished, "push", send);
+        let failure = response.and_then(Result::err);
+        let named_ids = failure
+            .and_then(|failure| get_field::<Vec<Id>>(&failure.document["error"], "unpushed").ok());
+        (self.session.recorder).record_response(
+            NODE_NAME,
+            Expectation::UnpushedCommit,
+            Some(vec![*id]),
+            named_ids,
+        );
+        let token_path = sandbox::get_token_path(directory).display().to_string();
+        (self.cli)
+            .run_with_retries(&["push", "--token-file", &token_path])
+            .map(drop)
+    }
+
     fn add_tree(&mut self, issuer: &Issuer, name: String, kind: TreeKind) -> Result<()> {
         let directory = self.cli.directory.with_file_name(&name);
         let mut cli = Cli {
             directory: directory.clone(),
-            is_sandboxed: kind == TreeKind::Sandbox,
+            is_sandboxed: matches!(kind, TreeKind::Sandbox | TreeKind::RefusedSandbox),
             ..self.cli.clone()
         };
+        let can_push = kind != TreeKind::RefusedSandbox;
         let server_root = if cli.is_sandboxed {
             let limits = ["--branch", &format!("{name}/*"), "--path", &get_path(&name)];
             let token = issuer
                 .issue_token(&name, &limits)
                 .map_err(|failure| anyhow!("{failure:?}"))?;
-            fs::write(sandbox::get_token_path(&directory), token.secret)?;
+            let token_path = sandbox::get_token_path(&directory);
+            fs::write(
+                &token_path,
+                if can_push {
+                    &token.secret
+                } else {
+                    &self.refused_secret
+                },
+            )?;
             cli.author = token.name;
             sandbox::add_tree(&self.cli, &directory, &self.base)?;
+            // A refused tree gets this one after the load.
+            fs::write(&token_path, token.secret)?;
             let is_new = |root: &PathBuf| {
                 self.trees
                     .iter()
@@ -148,6 +227,7 @@ impl<'a> SharedLeaf<'a> {
             cli,
             name,
             server_root,
+            can_push,
             mount_generation: 0.into(),
         };
         self.trees.push(tree);
@@ -176,7 +256,7 @@ impl<'a> SharedLeaf<'a> {
             {
                 self.inject_fault(&mut random)?;
             }
-            anyhow::Ok(())
+            self.send_refused_commits()
         })?;
         self.cli.verify_store(&session.recorder, &[]);
         Ok(())

@@ -392,3 +392,15 @@ fn the_refusal_of_the_leafs_token_is_not_blamed_on_a_sandbox() {
         "{error}"
     );
 }
+
+/// The daemon unmounts a tree that is served and not attached. At its limit of descriptors, that error came from a race.
+#[test]
+fn an_error_is_not_taken_for_an_absent_mount_or_server() {
+    use weir_worktree::mount::{has_server, is_tree_attached, unmount_tree};
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("tree");
+    assert!(!has_server(&root).unwrap() && !is_tree_attached(&root).unwrap());
+    std::os::unix::fs::symlink(&root, &root).unwrap();
+    assert!(has_server(&root).is_err() && is_tree_attached(&root).is_err());
+    assert!(unmount_tree(&root).is_err());
+}

@@ -3,3 +3,4 @@
 
 mod git;
 mod mounts;
+mod sandboxes;
