@@ -71,8 +71,8 @@ pub struct SandboxedTree {
     /// The root of the daemon's view.
     pub root: PathBuf,
     home: PathBuf,
-    /// Holds every tree's `home`.
-    uncovered_directory: Arc<UncoveredDirectory>,
+    /// Holds every tree's `home`. Most commands without a daemon never need it.
+    uncovered_directory: Arc<OnceLock<UncoveredDirectory>>,
     shared_pack_directory: PathBuf,
     leaf: Leaf,
     read_budget: ReadBudget,
@@ -90,16 +90,11 @@ enum MountState {
 }
 
 impl SandboxedTree {
-    fn new(
-        name: &str,
-        record: &SandboxRecord,
-        node: LeafHandle,
-        host: &Leaf,
-    ) -> ApiResult<Arc<Self>> {
+    fn new(name: &str, record: &SandboxRecord, node: LeafHandle, host: &Leaf) -> Arc<Self> {
         let home = host.directory.join(SANDBOX_DIRECTORY).join(name);
         let root = home.join("tree");
-        Ok(Arc::new(Self {
-            uncovered_directory: host.sandboxes.open_uncovered_directory(host)?,
+        Arc::new(Self {
+            uncovered_directory: host.sandboxes.uncovered_directory.clone(),
             name: name.to_owned(),
             directory: record.directory.to_path_buf(),
             owner: record.owner,
@@ -111,7 +106,7 @@ impl SandboxedTree {
             home,
             mount_state: Mutex::new(MountState::Unknown),
             is_removed: AtomicBool::new(false),
-        }))
+        })
     }
 
     /// Confines this thread to the tree for the rest of its life.
@@ -164,8 +159,7 @@ impl SandboxedTree {
 
     /// Returns the directory beneath the mount at [`Self::root`], whose `.weir` needs no answer of the tree's server.
     pub fn get_uncovered_root(&self) -> PathBuf {
-        let directory = self.uncovered_directory.get_path();
-        directory.join(&self.name).join("tree")
+        locate_uncovered_root(&self.uncovered_directory, &self.home)
     }
 
     /// Returns the directory that the sandbox sees as `.weir`.
@@ -269,6 +263,7 @@ impl SandboxedTree {
         let content = serde_json::to_vec(&record).expect("a record serializes");
         let path = self.get_record_path();
         let directory = path.parent().expect("the file has a directory");
+        create_directory(directory, 0o700).with_path(directory)?;
         replace_file(&path, &path.with_extension("new"), 0o600, |file| {
             file.write_all(&content)
         })
@@ -309,6 +304,22 @@ impl SandboxedTree {
     }
 }
 
+/// Returns the root beneath the mount of the tree in `home`, and fills `cache` with the parent of `home`. If that cannot be
+/// opened now, it returns the path through the mount, which leads to the same `.weir`.
+fn locate_uncovered_root(cache: &OnceLock<UncoveredDirectory>, home: &Path) -> PathBuf {
+    let open_root = || {
+        let directory = match cache.get() {
+            Some(directory) => directory,
+            None => {
+                let directory = UncoveredDirectory::open(home.parent()?).ok()?;
+                cache.get_or_init(|| directory)
+            }
+        };
+        Some(directory.get_path().join(home.file_name()?))
+    };
+    open_root().unwrap_or_else(|| home.to_owned()).join("tree")
+}
+
 /// A running command of a sandbox. It bounds what its thread reads of `.git`.
 pub struct SandboxCommand<'a> {
     /// The leaf as the tree uses it.
@@ -339,7 +350,7 @@ pub struct SandboxedTrees {
     incomplete_trees: Mutex<Vec<Arc<SandboxedTree>>>,
     /// The identities of removed trees. Each is kept until its outbox is empty.
     retired_identities: Mutex<Vec<LeafHandle>>,
-    uncovered_directory: OnceLock<Arc<UncoveredDirectory>>,
+    uncovered_directory: Arc<OnceLock<UncoveredDirectory>>,
     /// How many commits the last push found on no hub and in no outbox.
     pub(super) lost_commit_count: AtomicU64,
 }
@@ -369,7 +380,7 @@ impl SandboxedTrees {
                 .and_then(|record| Some((record, nodes.remove(&record.identity)?)))
             {
                 Some((record, node)) => {
-                    let tree = SandboxedTree::new(name, record, node, host)?;
+                    let tree = SandboxedTree::new(name, record, node, host);
                     self.insert_tree(tree, record.is_complete && !is_removed);
                 }
                 None => damaged_records.push((name.to_owned(), record, is_removed)),
@@ -403,8 +414,8 @@ impl SandboxedTrees {
         record: Option<SandboxRecord>,
         is_removed: bool,
     ) -> ApiResult<()> {
-        let uncovered_directory = self.open_uncovered_directory(host)?;
-        let root = uncovered_directory.get_path().join(name).join("tree");
+        let home = host.directory.join(SANDBOX_DIRECTORY).join(name);
+        let root = locate_uncovered_root(&self.uncovered_directory, &home);
         let read_record = || {
             let uid = root.join(PUBLIC_DIRECTORY).metadata()?.uid();
             Ok(SandboxRecord {
@@ -424,7 +435,7 @@ impl SandboxedTrees {
         };
         let directory = record.directory.display();
         tracing::warn!(%directory, "a tree's record or token is lost; it needs `weir worktree set-token`");
-        let tree = SandboxedTree::new(name, &record, host.node.add_identity("")?, host)?;
+        let tree = SandboxedTree::new(name, &record, host.node.add_identity("")?, host);
         let is_complete = record.is_complete && !is_removed;
         tree.save_record(is_complete)?;
         if is_removed {
@@ -433,20 +444,6 @@ impl SandboxedTrees {
         }
         self.insert_tree(tree, is_complete);
         Ok(())
-    }
-
-    fn open_uncovered_directory(&self, host: &Leaf) -> ApiResult<Arc<UncoveredDirectory>> {
-        if let Some(directory) = self.uncovered_directory.get() {
-            return Ok(directory.clone());
-        }
-        let path = host.directory.join(SANDBOX_DIRECTORY);
-        let directory = (create_directory(&path, 0o700)
-            .and_then(|()| UncoveredDirectory::open(&path)))
-        .with_path(&path)?;
-        Ok(self
-            .uncovered_directory
-            .get_or_init(|| directory.into())
-            .clone())
     }
 
     /// Takes over the open trees and the mounts of `previous`, which has the same records.
@@ -503,8 +500,7 @@ impl SandboxedTrees {
                 is_complete: false,
             };
             let name = format!("{:016x}", rand::random::<u64>());
-            let tree = SandboxedTree::new(&name, &record, node.clone(), host)
-                .inspect_err(|_| self.retire_identity(node))?;
+            let tree = SandboxedTree::new(&name, &record, node, host);
             let result = tree.save_record(false).and_then(|()| {
                 let output = populate(&tree)?;
                 tree.mount()?;

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::process::{Signal, kill_process};
 use weir_os::files::allow_absence;
 use weir_os::unix_socket::connect_unix_socket;
 
-use super::export::set_attributes;
 use super::protocol::{Channel, ControlReply, ControlRequest};
 use super::{CONTROL_SOCKET, MOUNT_DIRECTORY};
 use crate::Result;
@@ -28,7 +28,7 @@ pub(super) static LEAF_TOKEN: Mutex<Option<Option<String>>> = Mutex::new(None);
 /// A directory as it is without the mounts below it.
 pub struct UncoveredDirectory {
     path: PathBuf,
-    _mount: Option<OwnedFd>,
+    _root: Option<OwnedFd>,
 }
 
 impl UncoveredDirectory {
@@ -39,15 +39,14 @@ impl UncoveredDirectory {
             Err(Errno::PERM | Errno::INVAL | Errno::NOSYS) => None,
             result => Some(result?),
         };
-        let mut path = directory.to_owned();
-        if let Some(mount) = &mount {
-            set_attributes(mount, 0, 0, libc::MS_PRIVATE)?;
-            path = format!("/proc/self/fd/{}", mount.as_raw_fd()).into();
-        }
-        Ok(Self {
-            path,
-            _mount: mount,
-        })
+        // Closing the clone detaches it, which waits for the kernel's lock on all mounts. That must not happen when the
+        // process exits with the leaf's lock, so this keeps only a descriptor of its root.
+        let open_root =
+            |mount| rustix::fs::openat(mount, ".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        let root: Option<OwnedFd> = mount.map(open_root).transpose()?;
+        let get_path = |root: &OwnedFd| format!("/proc/self/fd/{}", root.as_raw_fd()).into();
+        let path = root.as_ref().map_or_else(|| directory.to_owned(), get_path);
+        Ok(Self { path, _root: root })
     }
 
     /// Returns a path that is valid in this process, while this value exists.
