@@ -27,6 +27,17 @@ That deleted the split of inodes, the server's table of `flock` locks and the re
 
 ## Costs
 
+These are three alternated runs of `weir-bench working-loop mount --no-git --round-count 1 --file-count 15000` on two cores and a tmpfs, in ms. The machine's other cores had a load of about 240,
+and the new build was an optimized debug build against 0.6.0's release build, so only large differences count.
+
+| Step | Passthrough | Page cache |
+|---|---|---|
+| The leaf's first search | 2,781; 2,590; 2,223 | 3,680; 3,283; 3,454 |
+| A tree's first search | 2,064; 1,501; 2,830 | 3,588; 4,405; 2,984 |
+| Its second | 1,785; 974; 1,034 | 797; 894; 702 |
+| A search after a checkout | 1,625; 1,142; 1,832 | 2,071; 1,130; 1,959 |
+| Writing a build directory | 3,218; 1,736; 1,316 | 2,590; 2,535; 10,675 |
+
 - Each tree caches its own copy of what it reads. With 13 trees of 0.8 GB in 8 GB, 0.5.0's searches were therefore all first ones. That case was not run again.
 - Each write is a request.
 - A killed server loses unsynced stores into edits too, which passthrough kept. Their files are marked.

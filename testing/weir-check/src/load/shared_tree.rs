@@ -58,18 +58,9 @@ impl SharedTree {
         (value, is_unchanged && generation.is_multiple_of(2))
     }
 
-    /// Runs `operation` on the directory as a process inside it does, so that it never reaches the bare mount point.
-    /// Returns `None` unless the tree kept its mount meanwhile.
+    /// Runs `operation` on the tree's path. Returns `None` unless the tree kept its mount meanwhile.
     fn run_in_directory<T>(&self, operation: impl FnOnce(&Path) -> Result<T>) -> Option<Result<T>> {
-        if self.server_root.is_none() {
-            return Some(operation(&self.cli.directory));
-        }
-        let (result, has_kept_mount) = self.run_on_mount(|| {
-            let (directory, is_mount) = self.run_on_mount(|| File::open(&self.cli.directory));
-            ensure!(is_mount, "{} is not mounted", self.name);
-            let directory = directory?;
-            operation(format!("/proc/self/fd/{}/.", directory.as_raw_fd()).as_ref())
-        });
+        let (result, has_kept_mount) = self.run_on_mount(|| operation(&self.cli.directory));
         has_kept_mount.then_some(result)
     }
 }
@@ -85,7 +76,6 @@ pub(crate) struct SharedAgent<'a> {
 /// Whether a command may fail so if the mount of its working directory dies. bubblewrap prints no document.
 fn is_dead_mount_failure(failure: &Failure) -> bool {
     matches!(&*failure.code, "io" | "spawn" | "malformed_response")
-        || failure.message.starts_with("cannot enter directory")
 }
 
 /// Returns the lines of `git status --porcelain` for the changes from `base` to `tree`.
@@ -402,28 +392,19 @@ impl SharedAgent<'_> {
     }
 
     fn send_command(&self, arguments: &[&str]) -> Option<Response> {
-        let mut has_kept_mount = true;
         let send = || {
             let run_command = || {
                 self.tree
                     .cli
                     .run_command(COMMAND_TIMEOUT_SECONDS, arguments)
             };
-            let mut response;
-            (response, has_kept_mount) = self.tree.run_on_mount(run_command);
+            let (mut response, has_kept_mount) = self.tree.run_on_mount(run_command);
             if let Err(failure) = &mut response {
                 failure.is_retryable |= !has_kept_mount && is_dead_mount_failure(failure);
             }
             (self.tree.name.clone(), response)
         };
-        let response = self
-            .session
-            .send_until_answered(Phase::Settling, arguments[0], send)?;
-        if !has_kept_mount {
-            // The command may have left the update of `.git` to this one.
-            self.run_command(&["status"])?;
-        }
-        Some(response)
+        (self.session).send_until_answered(Phase::Settling, arguments[0], send)
     }
 
     fn run_command(&self, arguments: &[&str]) -> Option<Value> {
