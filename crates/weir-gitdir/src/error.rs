@@ -23,6 +23,9 @@ pub enum Error {
         "git's HEAD contains {0}, a copy of a commit in an unrelated history that git had checked out"
     )]
     ReplayedCommit(ObjectId),
+    /// As `ForeignCommit`, for the history of an export or a git server, which git has merged as unrelated.
+    #[error("git has merged {0}, which is from another copy of this repository's history")]
+    MergedCopy(ObjectId),
     /// Without the index, it is unknown which files git hides or adds.
     #[error("cannot read git's index: {0}")]
     UnreadableIndex(String),

@@ -62,6 +62,7 @@ pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
 pub use self::input::{ReadBudget, ReadScope, charge_memory, get_remaining_budget};
 pub use self::monitor::{DirectorySnapshot, MonitorSnapshot};
+pub use self::pack_set::{ALTERNATE_DIRECTORY, LINK_MOUNT_DIRECTORY};
 pub use self::plan::{is_fork_point, is_landed};
 pub use self::prune::PackMaintenance;
 pub use self::shared::{NewSharedPack, PackFollower, SharedPacks};
@@ -120,6 +121,8 @@ pub struct Target<'a> {
     pub fetch_manifest: &'a (dyn Fn(Id) -> bool + Sync),
     /// Returns the merge bases of two manifests, if the leaf or a hub can tell.
     pub find_merge_bases: &'a (dyn Fn([Id; 2]) -> Option<Vec<Id>> + Sync),
+    /// Returns the result of [`History::find_nearest_tag`] for a manifest and `tags`, if the leaf or a hub can tell.
+    pub find_nearest_tag: &'a (dyn Fn(Id) -> Option<Vec<Id>> + Sync),
     /// Returns whether the first manifest was certainly unpushed when the leaf got the second.
     pub is_unpushed: &'a (dyn Fn(Id, Id) -> bool + Sync),
     /// Returns whether the working tree has made a manifest for a protected branch, and has not seen it land.
@@ -146,7 +149,7 @@ pub struct Target<'a> {
     pub conflicted_paths: Vec<&'a [u8]>,
     /// The manifest of the pending revert or cherry-pick, if it is known.
     pub pick: Option<(Id, PickDirection)>,
-    /// The tags whose manifests are visible.
+    /// All tags. A scoped leaf lacks most of their manifests.
     pub tags: Vec<Tag>,
     /// The version of `tags`, and the tip.
     pub ref_version: RefVersion,

@@ -1,8 +1,9 @@
 //! Which of weir's packs a git directory has.
 
 use std::collections::BTreeMap;
+use std::fs::{File, Permissions};
 use std::io;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,9 @@ use crate::shared::SharedState;
 pub(crate) const MAX_PRIVATE_PACK_COUNT: usize = 15;
 
 /// The name of [`Files::alternate_path`], in the `.weir` that a sandbox sees.
-pub(crate) const ALTERNATE_DIRECTORY: &str = "git-packs";
+pub const ALTERNATE_DIRECTORY: &str = "git-packs";
+/// Where a sandbox's `.git` has a read-only mount of that directory, so that a copy of the `.git` is whole.
+pub const LINK_MOUNT_DIRECTORY: &str = "weir-objects";
 const ALTERNATES_FILE: &str = "objects/info/alternates";
 
 /// Returns the directories with the packs of `files`. The last has the links.
@@ -48,16 +51,11 @@ pub(crate) fn create_pack_directories(files: &Files) -> io::Result<()> {
     };
     files.create_directory_at(path)?;
     files.create_directory_at(&path.join("pack"))?;
-    let state_path = files.path.with_file_name(".weir");
-    // The daemon's view has the public directory inside `.weir`.
-    match symlink(
-        path.strip_prefix(&state_path).unwrap_or(path),
-        state_path.join(ALTERNATE_DIRECTORY),
-    ) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-        _ => {}
+    let mut line = format!("../{LINK_MOUNT_DIRECTORY}\n");
+    // A running sandbox of 0.6.0 would not get that mount.
+    if !files.join(LINK_MOUNT_DIRECTORY).is_dir() {
+        line = format!("../../.weir/{ALTERNATE_DIRECTORY}\n");
     }
-    let line = format!("../../.weir/{ALTERNATE_DIRECTORY}\n");
     let text = files.read_file(ALTERNATES_FILE)?.unwrap_or_default();
     if !text
         .split_inclusive(|&byte| byte == b'\n')
@@ -66,7 +64,19 @@ pub(crate) fn create_pack_directories(files: &Files) -> io::Result<()> {
         files.create_directory("objects/info")?;
         files.replace_file(ALTERNATES_FILE, &[line.as_bytes(), &text].concat())?;
     }
-    Ok(())
+    disable_local_clones(files)
+}
+
+/// Makes `git clone` of a sandbox's tree copy the objects. It would otherwise borrow the alternate, whose packs weir
+/// deletes. git does so for any repository with a `shallow` file, and an empty one hides no commit.
+pub(crate) fn disable_local_clones(files: &Files) -> io::Result<()> {
+    if files.alternate_path.is_none() {
+        return Ok(());
+    }
+    match File::create_new(files.join("shallow")) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        result => result?.set_permissions(Permissions::from_mode(0o644)),
+    }
 }
 
 /// A part of the record. The packs hold every object that the record's commits reach.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, Manifest};
 use weir_git::{DIRECTORY_HEADER, MANIFEST_HEADER, encode_commit};
 
+use crate::commits::NearestTags;
 use crate::files::Files;
 use crate::pack_set::PackSet;
 use crate::plan::UnlandedFork;
@@ -42,6 +43,7 @@ pub(crate) struct Record {
     pub has_lost_pack: bool,
     /// What the last update found, for one that reaches no hub.
     pub unlanded_fork: Option<UnlandedFork>,
+    pub nearest_tags: NearestTags,
     /// The refs that the last update wrote, by full name.
     pub refs: BTreeMap<String, ObjectId>,
     /// The refs of earlier updates that the last one deleted or moved. This record is saved before `packed-refs`, so after

@@ -46,6 +46,28 @@ pub(crate) fn find_replayed_commit(
     Ok(None)
 }
 
+/// Returns a commit of an unrelated history that `start_ids` have merged, if weir has written a copy of it. That history
+/// is an export of this repository, or its source.
+pub(crate) fn find_merged_copy(
+    record: &Record,
+    graph: &CommitGraph<'_>,
+    start_ids: &[ObjectId],
+) -> io::Result<Option<ObjectId>> {
+    let (mut relations, mut unrelated_ids) = (HashMap::default(), HashMap::default());
+    for id in graph.walk_private_commits(start_ids)?.1 {
+        if !is_related(graph, &record.directory_id, id, &mut relations)? {
+            unrelated_ids.extend(graph.read_identity(id)?.map(|identity| (identity, id)));
+        }
+    }
+    for commit in record.commits.iter().filter(|_| !unrelated_ids.is_empty()) {
+        let identity = graph.read_identity(commit.git_id)?;
+        if let Some(&id) = identity.and_then(|identity| unrelated_ids.get(&identity)) {
+            return Ok(Some(id));
+        }
+    }
+    Ok(None)
+}
+
 /// Returns the commits of each unrelated history to which one of `entries[first_index..]` moved from a related one.
 /// Those that an earlier entry names are omitted, since they are either returned for that entry or the user's own.
 fn list_unrelated_commits(

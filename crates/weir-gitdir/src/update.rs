@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::mem::take;
 
 use gix_hash::ObjectId;
 use weir_format::path::is_within;
@@ -9,7 +10,7 @@ use weir_format::{Id, Kind};
 use weir_os::files::allow_absence;
 
 use crate::barrier::{Barrier, GuardedFile, GuardedRefs, UPDATE_LOCK_TIMEOUT, wait_for_git_locks};
-use crate::commits::{CommitWriter, REMOTE_PREFIX, WrittenHistory};
+use crate::commits::{CommitWriter, REMOTE_PREFIX, TAG_PREFIX, WrittenHistory};
 use crate::files::{Files, delete_file};
 use crate::gaps::remove_gap_commits;
 use crate::graph::CommitGraph;
@@ -78,6 +79,14 @@ pub(crate) fn prepare_refs(
     replaced_refs.extend(record.refs.clone());
     let head = choose_head(record, target, &old, &mut history.written, has_moved);
     let mut changes = list_ref_changes(record, &old, &history.written.refs, has_moved);
+    if history.written.lacks_tag {
+        let is_tag = |name: &String, _: &mut _| name.starts_with(TAG_PREFIX);
+        for (name, _) in record.refs.extract_if(.., is_tag) {
+            if !old.private_refs.contains_key(&name) {
+                changes.entry(name).or_insert(None);
+            }
+        }
+    }
     old.refs.preserve_linked_heads(&mut changes)?;
     write_replaced_refs(files, &mut changes)?;
     let merge_head = encode_id_lines(head.merge_commits.iter().copied());
@@ -188,12 +197,15 @@ pub(crate) fn write_history(
 
     let previous_main = record.refs.get(&format!("{REMOTE_PREFIX}{MAIN_BRANCH}"));
     let (previous_main, previous_fork) = (previous_main.copied(), record.unlanded_fork);
+    let previous_tags = take(&mut record.nearest_tags);
     let mut writer = CommitWriter::new(target, record, trees);
-    let mut written = writer.write_history(private_bases, previous_main, previous_fork)?;
+    let mut written =
+        writer.write_history(private_bases, previous_main, previous_fork, previous_tags)?;
     used_ids.extend(written.git_ids.keys());
     let ancestry = writer.write_merge_bases(used_ids.clone())?;
     written.advance_main(&ancestry);
     record.unlanded_fork = written.unlanded_fork;
+    record.nearest_tags = take(&mut written.nearest_tags);
     let mut history = LinkedHistory {
         written,
         ancestry,

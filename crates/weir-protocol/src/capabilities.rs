@@ -129,6 +129,7 @@ impl Message {
                 | ListingQuery::Branch { .. }
                 | ListingQuery::Ancestors { .. }
                 | ListingQuery::MergeBases(_) => Capabilities::NONE,
+                ListingQuery::NearestTag { .. } => Capabilities::RELEASE_0_7,
             },
             Self::FetchDeltas { fetch, .. } => match fetch.target {
                 DeltaTarget::Manifest(_) | DeltaTarget::Files(_) => Capabilities::NONE,

@@ -78,6 +78,14 @@ pub enum ListingQuery {
     },
     /// The merge bases of two manifests. If one of the two is not visible, it is the `last_id`.
     MergeBases([Id; 2]),
+    /// The tagged manifest from which `git describe` names a manifest. A hub may answer with
+    /// [`crate::Message::QueryRefused`]. If it lacks one of the two ids, that is the `last_id`.
+    NearestTag {
+        /// The manifest, whose own tags do not count.
+        id: Id,
+        /// The newest page of the tags that count.
+        tag_page: Id,
+    },
 }
 
 /// The body of [`crate::Message::Listing`].
@@ -131,6 +139,10 @@ impl ListingQuery {
                 output.push(4);
                 output.extend(heads.iter().flat_map(|id| id.0));
             }
+            Self::NearestTag { id, tag_page } => {
+                output.push(5);
+                output.extend(id.0.iter().chain(&tag_page.0));
+            }
         }
     }
 
@@ -157,6 +169,10 @@ impl ListingQuery {
                 limit: read_u32(reader, "ancestor count")?,
             },
             4 => Self::MergeBases([reader.read_id("head")?, reader.read_id("head")?]),
+            5 => Self::NearestTag {
+                id: reader.read_id("manifest")?,
+                tag_page: reader.read_id("tag page")?,
+            },
             tag => {
                 return Err(FormatError::malformed(
                     "query tag",

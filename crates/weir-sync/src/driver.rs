@@ -246,6 +246,9 @@ pub enum Request {
     /// As [`Request::FindMergeBases`], for a caller that can do without the answer. An overloaded hub makes it fail at
     /// once, with a retryable error.
     FindOptionalMergeBases { heads: [Id; 2] },
+    /// Scoped leaf: replies [`Response::TaggedManifests`] with a hub's answer to [`crate::ListingQuery::NearestTag`]. It
+    /// fails at once if that hub is overloaded, or of an earlier release.
+    FindNearestTag { id: Id, tag_page: Id },
     /// Leaf: runs `request` for `identity`. A write, a wait for acknowledgements and a request to the consensus group
     /// that changes something then use its outbox and its token (I16).
     AsIdentity {
@@ -291,6 +294,8 @@ pub enum Response {
     Commits(Vec<Id>),
     /// The best common ancestors, sorted.
     MergeBases(Vec<Id>),
+    /// The result of [`weir_history::History::find_nearest_tag`].
+    TaggedManifests(Vec<Id>),
     /// Each event with the name of its peer, in order of arrival.
     DeferredLandings(Vec<(String, DeferredLandingEvent)>),
 }

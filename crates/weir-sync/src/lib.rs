@@ -5,6 +5,7 @@
 
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
+mod ancestry_query;
 mod authorization;
 mod driver;
 mod hub;

@@ -72,7 +72,9 @@ impl NestedContent {
             .iter()
             .filter_map(|path| path.strip_prefix(root).ok());
         let mut mount_points = list_mount_points(directory)?;
-        mount_points.retain(|path| *path != directory.join(".git"));
+        let git_path = directory.join(".git");
+        let own_paths = [git_path.join(weir_gitdir::LINK_MOUNT_DIRECTORY), git_path];
+        mount_points.retain(|path| !own_paths.contains(path));
         Ok(Self {
             tree_roots: paths.map(|path| directory.join(path)).collect(),
             mount_points,

@@ -7,8 +7,8 @@ use super::GitDirectory;
 use crate::graph::CommitGraph;
 use crate::record::{Ancestry, Record};
 use crate::reflog::Reflog;
-use crate::refs::{BRANCH_PREFIX, GitHead};
-use crate::replays::find_replayed_commit;
+use crate::refs::{BRANCH_PREFIX, GitHead, read_squashed_commit};
+use crate::replays::{find_merged_copy, find_replayed_commit};
 use crate::{Error, MAIN_BRANCH, Position, Result};
 
 /// A change that git has made to what is checked out.
@@ -34,6 +34,17 @@ impl GitDirectory {
             return Ok(None);
         };
         let head = self.read_head()?;
+        if let Some(squashed_id) = read_squashed_commit(&self.files)? {
+            let graph = CommitGraph::open(&self.files, &self.record);
+            let copy_id =
+                match graph.find_foreign_commit(&[squashed_id], &self.record.directory_id)? {
+                    None => find_merged_copy(&self.record, &graph, &[squashed_id])?,
+                    id => id,
+                };
+            if let Some(id) = copy_id {
+                return Err(Error::MergedCopy(id));
+            }
+        }
         if head == self.record.head {
             return Ok(None);
         }
@@ -70,6 +81,11 @@ impl GitDirectory {
                     find_replayed_commit(&self.files, &self.record, &graph, &start_ids)?
             {
                 return Err(Error::ReplayedCommit(id));
+            }
+            if !parents.is_empty()
+                && let Some(id) = find_merged_copy(&self.record, &graph, &start_ids)?
+            {
+                return Err(Error::MergedCopy(id));
             }
             // Several manifests can be one commit, so the same bases keep the same position.
             if parents != find_parents(&self.record.head)? {

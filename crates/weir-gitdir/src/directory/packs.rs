@@ -10,7 +10,7 @@ use weir_history::History;
 use weir_os::confinement::run_unconfined;
 
 use super::GitDirectory;
-use crate::pack_set::{ALTERNATE_DIRECTORY, MAX_PRIVATE_PACK_COUNT};
+use crate::pack_set::{ALTERNATE_DIRECTORY, MAX_PRIVATE_PACK_COUNT, disable_local_clones};
 use crate::prune::PackMaintenance;
 use crate::record::{RECORD_VERSION, Record};
 use crate::tree::TreeBuilder;
@@ -26,6 +26,10 @@ impl GitDirectory {
     ) -> Result<()> {
         if !std::mem::replace(&mut self.has_checked_packs, true) {
             self.delete_damaged_packs(false);
+            // `git gc` undoes this.
+            if let Err(error) = disable_local_clones(&self.files) {
+                tracing::info!(%error, "cannot create .git/shallow");
+            }
         }
         if !self.record.packs.has_lost_pack(&self.files)? {
             return Ok(());
@@ -60,7 +64,7 @@ impl GitDirectory {
     }
 
     /// Keeps the links to the shared packs outside the directory, whose user must not change them (I15). git reads them at
-    /// `.weir/git-packs`, which must be a read-only view of that entry of `public_directory`.
+    /// [`crate::LINK_MOUNT_DIRECTORY`], which must be a read-only view of [`ALTERNATE_DIRECTORY`] in `public_directory`.
     pub fn use_read_only_links(&mut self, public_directory: &Path) {
         self.files.alternate_path = Some(public_directory.join(ALTERNATE_DIRECTORY));
         self.delete_damaged_packs(true);

@@ -9,6 +9,7 @@ mod log;
 mod mainline;
 mod mainline_marks;
 mod spans;
+mod tags;
 mod walk_trace;
 
 pub use self::ancestor_set::AncestorSet;

@@ -11,7 +11,6 @@ use weir_format::{FileState, Id, Kind, Ledger, escape_path};
 use weir_gitdir::{GitDirectory, Position, RefVersion, Scan, Stat, Target, Time};
 use weir_history::{History, SHA256_ID_LENGTH, find_submodules};
 use weir_node::{Connectivity, NodeError};
-use weir_protocol::Tag;
 use weir_sync::{NodeState, Request, Response};
 use weir_worktree::mount::MountedStat;
 use weir_worktree::{TreeState, WorkingTree};
@@ -25,8 +24,10 @@ use crate::tree_state::unlanded::save_git_moves;
 use crate::tree_state::verified_tips::VerifiedTips;
 use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Queries};
 
-/// Bounds the fetch of a tag, and that of a task's history.
+/// Bounds the waits for hubs of one update.
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Twice the longest tick of the coarse clock.
+const CLOCK_TICK_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub(super) fn build_position(state: &TreeState) -> Position {
     let mut parents = Vec::from_iter(state.id);
@@ -66,9 +67,8 @@ impl Session<'_> {
     pub(super) fn update_git_directory(&self, context: &Context) {
         // A command that needs no hub must not wait for one that is down.
         let fetch_timeout = match (self.leaf.connectivity, self.leaf.node.shared().get_state()) {
-            (Connectivity::Daemon, NodeState::Serving) => FETCH_TIMEOUT.min(context.get_timeout()),
-            (Connectivity::Daemon, _) => Duration::ZERO,
-            _ => FETCH_TIMEOUT,
+            (Connectivity::Daemon, state) if state != NodeState::Serving => Duration::ZERO,
+            _ => FETCH_TIMEOUT.min(context.get_timeout()),
         };
         let result = self.run_pending_update(fetch_timeout);
         if let Err(error) = self.repeat_git_update(result, context) {
@@ -88,7 +88,7 @@ impl Session<'_> {
         if is_incomplete {
             invalidate_git_directory(self, context)?;
         }
-        self.run_pending_update(FETCH_TIMEOUT)
+        self.run_pending_update(FETCH_TIMEOUT.min(context.get_timeout()))
     }
 
     fn run_pending_update(&self, fetch_timeout: Duration) -> ApiResult<()> {
@@ -188,7 +188,11 @@ fn run_update(
     let state = tree.get_state(weir_worktree::TreeContext::new(history, &sink))?;
     let merges = state.merge.iter();
     let ref_version = read_ref_version(&state.branch, leaf)?;
-    let tags = list_visible_tags(Instant::now() + fetch_timeout, leaf)?;
+    let tags = weir_sync::list_tags(leaf.node.store())?;
+    let (tag_page, tagged_ids) = (
+        ref_version.tag_page,
+        Vec::from_iter(tags.iter().map(|tag| tag.target)),
+    );
     let deadline = Instant::now() + fetch_timeout;
     let mut pick = None;
     if let Some(merge) = &state.merge {
@@ -217,6 +221,7 @@ fn run_update(
             Some(id) => Some(vec![id]),
             None => find_merge_bases_until_refusal(heads, deadline, &was_refused, leaf),
         },
+        find_nearest_tag: &|id| find_nearest_tag(id, tag_page?, &tagged_ids, deadline, leaf),
         shared_packs: &leaf.git_packs.shared,
         tree_root,
         is_detached: saved_state.is_detached_at(&position),
@@ -254,19 +259,27 @@ fn list_new_manifests(leaf: &Leaf) -> ApiResult<HashSet<Id>> {
         .collect())
 }
 
-/// A scoped leaf fetches the manifest of the newest tag, from which build tools derive a version.
-fn list_visible_tags(deadline: Instant, leaf: &Leaf) -> ApiResult<Vec<Tag>> {
-    let tags = weir_sync::list_tags(leaf.node.store())?;
-    if let Some(newest) = tags.iter().max_by_key(|tag| tag.time) {
-        fetch_manifest(newest.target, deadline, leaf);
+/// Returns the result of [`History::find_nearest_tag`] for `id` and the `tagged_ids` of `tag_page`, if this leaf has the
+/// whole history of `id` or a hub answers by `deadline`.
+fn find_nearest_tag(
+    id: Id,
+    tag_page: Id,
+    tagged_ids: &[Id],
+    deadline: Instant,
+    leaf: &Leaf,
+) -> Option<Vec<Id>> {
+    let (history, store) = (leaf.queries.history(), leaf.node.store());
+    if let Ok(ids) = history.find_nearest_tag(store, id, tagged_ids.iter().copied()) {
+        return Some(ids);
     }
-    let mut visible_tags = Vec::new();
-    for tag in tags {
-        if leaf.node.store().is_visible(tag.target)? {
-            visible_tags.push(tag);
-        }
+    if leaf.connectivity == Connectivity::Offline || leaf.is_stopping() {
+        return None;
     }
-    Ok(visible_tags)
+    let mut request = (leaf.node).begin_request(Request::FindNearestTag { id, tag_page });
+    match request.wait(deadline.saturating_duration_since(Instant::now())) {
+        Ok(Response::TaggedManifests(ids)) => Some(ids),
+        _ => None,
+    }
 }
 
 /// Returns whether the manifest `id` is visible by `deadline`.
@@ -335,13 +348,16 @@ fn find_merge_bases_until_refusal(
 
 /// Returns a time after the timestamps of all writes before `start_time`, and not after those of any later one. File systems use
 /// the coarse clock, which is up to 10 ms behind.
+///
+/// If the clock was set back, or `start_time` is faked, the result is earlier. git then examines more files.
 fn wait_for_clock_tick_after(start_time: SystemTime) -> SystemTime {
+    let deadline = Instant::now() + CLOCK_TICK_TIMEOUT;
     loop {
+        let is_overdue = Instant::now() >= deadline;
         let duration =
             Duration::try_from(clock_gettime(ClockId::RealtimeCoarse)).unwrap_or_default();
         let time = SystemTime::UNIX_EPOCH + duration;
-        // The second condition holds if the clock was set back.
-        if time > start_time || SystemTime::now() < start_time {
+        if time > start_time || is_overdue {
             return time;
         }
         std::thread::sleep(Duration::from_micros(500));
@@ -390,6 +406,9 @@ pub(crate) fn convert_git_error(error: weir_gitdir::Error, tree_root: &Path) -> 
         weir_gitdir::Error::ReplayedCommit(_) => ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
             "it may be landed work. Find the commit from before the pull in `git reflog`, and run `git reset --keep COMMIT`, \
              `weir pull` and `weir merge BRANCH`. To take a commit on purpose, use `git cherry-pick --no-commit`",
+        ),
+        weir_gitdir::Error::MergedCopy(_) => ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(
+            "its changes may be landed work. Undo the merge with `git reset --merge ORIG_HEAD`, and run `weir pull` and `weir merge BRANCH`",
         ),
         weir_gitdir::Error::UnreadableIndex(_) => {
             ApiError::new(ErrorCode::InvalidState, error.to_string()).with_hint(

@@ -26,5 +26,12 @@ pub(crate) fn list_messages() -> Vec<Message> {
             request_id: 1,
             response: BranchResponse::Lock(LockOutcome::Reserved(Some(2))),
         }),
+        Message::List {
+            request_id: 1,
+            query: weir_protocol::ListingQuery::NearestTag {
+                id: Id([1; 32]),
+                tag_page: Id([2; 32]),
+            },
+        },
     ]
 }

@@ -4,6 +4,7 @@ use weir_format::Origin;
 use weir_store::StoreError;
 
 use super::{Leaf, own_commits};
+use crate::ancestry_query::AncestryQuery;
 use crate::tips::show_hidden_tags;
 use crate::{ErrorCode, Identity, Request, Response, SyncError};
 
@@ -170,10 +171,16 @@ impl Leaf {
                     .reply(request_id, Ok(Response::BranchRecords(records)));
             }
             (Request::FindMergeBases { heads }, Some(scope)) => {
-                (scope.merge_bases).begin_request(&mut self.replica, request_id, heads, false)
+                let question = AncestryQuery::compare_heads(heads);
+                (scope.merge_bases).begin_request(&mut self.replica, request_id, question, false)
             }
             (Request::FindOptionalMergeBases { heads }, Some(scope)) => {
-                (scope.merge_bases).begin_request(&mut self.replica, request_id, heads, true)
+                let question = AncestryQuery::compare_heads(heads);
+                (scope.merge_bases).begin_request(&mut self.replica, request_id, question, true)
+            }
+            (Request::FindNearestTag { id, tag_page }, Some(scope)) => {
+                let question = AncestryQuery::NearestTag { id, tag_page };
+                (scope.merge_bases).begin_request(&mut self.replica, request_id, question, true)
             }
             (
                 Request::Push { .. }
@@ -182,6 +189,7 @@ impl Leaf {
                 | Request::SendDeferredLandings { .. }
                 | Request::ReceiveDeferredLandings
                 | Request::FindMergeBases { .. }
+                | Request::FindNearestTag { .. }
                 | Request::FindOptionalMergeBases { .. },
                 _,
             ) => {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | The root | The server's mount, in the leaf | The same files, at the directory that the host chose |
 //! | `.weir` | The tree's state | Only [`PUBLIC_DIRECTORY`], read-only |
-//! | `.git` | A directory beside the root | The same |
+//! | `.git` | A directory beside the root | The same, with the links to the shared packs mounted read-only in it |
 
 use std::fs;
 use std::io;
@@ -19,6 +19,7 @@ use rustix::mount::{
     MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount,
     open_tree, unmount,
 };
+use weir_gitdir::{ALTERNATE_DIRECTORY, LINK_MOUNT_DIRECTORY};
 use weir_os::files::allow_absence;
 use weir_os::mount_table::MountTable;
 
@@ -126,6 +127,12 @@ pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
         let [source, target] = [root, directory].map(|path| path.join(".git"));
         if is_mounted_on(&source)? && !is_mounted_on(&target)? {
             bind_directory(&source, &target, 0)?;
+        }
+        let [mount_point, target] = [source, target].map(|path| path.join(LINK_MOUNT_DIRECTORY));
+        if mount_point.is_dir() && !is_mounted_on(&target)? {
+            let source = root.join(PUBLIC_DIRECTORY).join(ALTERNATE_DIRECTORY);
+            fs::create_dir_all(&source)?;
+            bind_directory(&source, &target, MOUNT_ATTR_RDONLY)?;
         }
         let target = directory.join(".weir");
         if !is_mounted_on(&target)? {

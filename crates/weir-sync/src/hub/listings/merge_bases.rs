@@ -1,4 +1,4 @@
-//! Schedules the queries for merge bases, whose cost is known only once they run (journal/design/hub-admission.md).
+//! Schedules the queries for merge bases and nearest tags, whose cost is known only once they run (journal/design/hub-admission.md).
 //!
 //! Equal queries share one job, which ends when its last requester leaves. The first attempt has a budget. A query that
 //! exceeds it starts again as a [`JobClass::LongQuery`], so a cheap one never waits behind a walk.
@@ -7,26 +7,23 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
 use lru::LruCache;
-use weir_format::Id;
 use weir_store::StoreError;
 use weir_store::disk::{Cancellation, Interruption};
 
 use super::Requester;
 use super::queries::run_query;
+use crate::ancestry_query::AncestryQuery;
 use crate::hub::HubOutput;
 use crate::replica::Replica;
-use crate::{Action, ConnectionId, JobClass, Listing, ListingQuery, Message};
+use crate::{Action, ConnectionId, JobClass, Listing, Message};
 
 /// How many long queries are remembered.
 const MAX_LONG_QUERY_COUNT: NonZeroUsize = NonZeroUsize::new(4096).expect("the count is not zero");
 
-/// The two manifests of a query, sorted.
-type Heads = [Id; 2];
-
 pub(super) struct MergeBaseQueries {
-    running: BTreeMap<Heads, RunningQuery>,
+    running: BTreeMap<AncestryQuery, RunningQuery>,
     /// The queries that have exceeded the budget, each with its answer once it has one.
-    long_queries: LruCache<Heads, Option<Listing>>,
+    long_queries: LruCache<AncestryQuery, Option<Listing>>,
 }
 
 #[derive(Default)]
@@ -42,7 +39,7 @@ struct RunningQuery {
 /// The output of a job.
 #[derive(Debug)]
 pub(crate) struct MergeBaseResult {
-    heads: Heads,
+    question: AncestryQuery,
     result: Result<Result<Listing, StoreError>, Interruption>,
 }
 
@@ -64,35 +61,37 @@ impl MergeBaseQueries {
         &mut self,
         replica: &mut Replica,
         requester: Requester,
-        mut heads: Heads,
+        question: AncestryQuery,
         is_optional: bool,
     ) -> Option<Answer> {
-        heads.sort_unstable();
-        if let Some(Some(listing)) = self.long_queries.get(&heads) {
+        if let Some(Some(listing)) = self.long_queries.get(&question) {
             return Some((vec![requester], Ok(listing.clone())));
         }
-        let has_job = self.running.contains_key(&heads);
-        let query = self.running.entry(heads).or_default();
+        let has_job = self.running.contains_key(&question);
+        let query = self.running.entry(question).or_default();
         query.requesters.push((requester, is_optional));
         if !has_job {
-            self.spawn_job(replica, heads);
+            self.spawn_job(replica, question);
         }
         None
     }
 
-    fn spawn_job(&mut self, replica: &mut Replica, heads: Heads) {
-        let query = self.running.get_mut(&heads).expect("the query is running");
+    fn spawn_job(&mut self, replica: &mut Replica, question: AncestryQuery) {
+        let query = self
+            .running
+            .get_mut(&question)
+            .expect("the query is running");
         (query.cancellation, query.was_abandoned) = (Cancellation::default(), false);
         let is_optional = query.requesters.iter().all(|&(_, is_optional)| is_optional);
-        let (class, max_lookup_count) = match self.long_queries.get(&heads) {
+        let (class, max_lookup_count) = match self.long_queries.get(&question) {
             Some(_) => (JobClass::LongQuery, u64::MAX),
             None => (JobClass::Query, replica.tuning.max_short_query_lookup_count),
         };
         let cancellation = query.cancellation.clone();
         let mut job = replica.create_job(move |store| {
-            let read = || run_query(store, ListingQuery::MergeBases(heads));
+            let read = || run_query(store, question.into());
             HubOutput::MergeBasesFound(MergeBaseResult {
-                heads,
+                question,
                 result: cancellation.run_reads(max_lookup_count, read),
             })
             .into()
@@ -132,11 +131,14 @@ impl MergeBaseQueries {
         replica: &mut Replica,
         output: MergeBaseResult,
     ) -> Option<Answer> {
-        let heads = output.heads;
-        let mut query = self.running.remove(&heads).expect("the query is running");
+        let question = output.question;
+        let mut query = self
+            .running
+            .remove(&question)
+            .expect("the query is running");
         match output.result {
             Ok(result) => {
-                if let (Ok(listing), Some(cached)) = (&result, self.long_queries.get_mut(&heads))
+                if let (Ok(listing), Some(cached)) = (&result, self.long_queries.get_mut(&question))
                     && listing.last_id.is_none()
                 {
                     *cached = Some(listing.clone());
@@ -144,7 +146,7 @@ impl MergeBaseQueries {
                 let requesters = query.requesters.iter().map(|&(requester, _)| requester);
                 return Some((requesters.collect(), result));
             }
-            Err(Interruption::OverBudget) => drop(self.long_queries.put(heads, None)),
+            Err(Interruption::OverBudget) => drop(self.long_queries.put(question, None)),
             // Those who joined after the last requester had left need a new job.
             Err(Interruption::Cancelled) if query.was_abandoned => {}
             Err(Interruption::Cancelled) => {
@@ -159,8 +161,8 @@ impl MergeBaseQueries {
             }
         }
         if !query.requesters.is_empty() {
-            self.running.insert(heads, query);
-            self.spawn_job(replica, heads);
+            self.running.insert(question, query);
+            self.spawn_job(replica, question);
         }
         None
     }

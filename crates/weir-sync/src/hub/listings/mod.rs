@@ -14,6 +14,7 @@ pub(crate) use self::merge_bases::MergeBaseResult;
 use self::queries::run_query;
 use self::waiting::{WaitingQueries, WaitingQuery};
 use super::HubOutput;
+use crate::ancestry_query::AncestryQuery;
 use crate::replica::Replica;
 use crate::{ConnectionId, JobClass, Listing, ListingQuery, Message};
 
@@ -74,6 +75,10 @@ impl Listings {
         if let ListingQuery::MergeBases(heads) = query {
             return self.find_merge_bases(replica, requester, heads, false);
         }
+        if let ListingQuery::NearestTag { id, tag_page } = query {
+            let question = AncestryQuery::NearestTag { id, tag_page };
+            return self.begin_ancestry_query(replica, requester, question, true);
+        }
         if !replica.begin_reply(id) {
             return;
         }
@@ -110,9 +115,20 @@ impl Listings {
         heads: [Id; 2],
         is_optional: bool,
     ) {
+        let question = AncestryQuery::compare_heads(heads);
+        self.begin_ancestry_query(replica, requester, question, is_optional);
+    }
+
+    fn begin_ancestry_query(
+        &mut self,
+        replica: &mut Replica,
+        requester: Requester,
+        question: AncestryQuery,
+        is_optional: bool,
+    ) {
         if replica.begin_reply(requester.connection)
             && let Some((requesters, result)) =
-                (self.merge_bases).begin_query(replica, requester, heads, is_optional)
+                (self.merge_bases).begin_query(replica, requester, question, is_optional)
         {
             self.finish_listing(replica, &requesters, &result);
         }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 
-use weir_format::Id;
 use weir_format::limits::MAX_MESSAGE_REFERENCE_COUNT;
+use weir_format::{Artifact, Id, Ledger, Reference};
 use weir_history::{History, HistoryError, MAX_COMPARED_CLOSED_HEAD_COUNT};
+use weir_landing::LedgerHeads;
 use weir_protocol::find_depth;
 use weir_store::{Head, HeadQuery, ManifestInfo, Store, StoreError};
 
@@ -43,6 +44,7 @@ pub(super) fn run_query(store: &Store, query: ListingQuery) -> Result<Listing, S
             list_ancestors(store, roots, PAGE_SIZE.min(limit as usize))?
         }
         ListingQuery::MergeBases(heads) => list_merge_bases(store, heads)?,
+        ListingQuery::NearestTag { id, tag_page } => list_nearest_tag(store, id, tag_page)?,
     };
     listing.retired_heads.append(&mut retired_heads);
     Ok(listing)
@@ -180,6 +182,29 @@ fn list_merge_bases(store: &Store, [left, right]: [Id; 2]) -> Result<Listing, St
     match history.find_merge_bases(left, right) {
         Ok(bases) => listing.entries = bases.into_iter().map(|id| (id, 1)).collect(),
         Err(HistoryError::NotVisible(id)) => listing.last_id = Some(id),
+        Err(error) => return Err(convert_history_error(error)),
+    }
+    Ok(listing)
+}
+
+fn list_nearest_tag(store: &Store, id: Id, tag_page: Id) -> Result<Listing, StoreError> {
+    let mut listing = Listing::default();
+    let ledgers = match store.read_artifact(Reference::ledger_page(tag_page))? {
+        Some(Artifact::LedgerPage(page)) if page.to_head().ledger == Ledger::Tags => LedgerHeads {
+            tags: Some(page.to_head()),
+            checks: None,
+        },
+        _ => {
+            listing.last_id = Some(tag_page);
+            return Ok(listing);
+        }
+    };
+    let tagged_ids = ledgers.list_tags(store)?.into_iter().map(|tag| tag.target);
+    match History::new(Arc::new(store.clone())).find_nearest_tag(store, id, tagged_ids) {
+        Ok(ids) => listing.entries = ids.into_iter().map(|id| (id, 1)).collect(),
+        Err(HistoryError::NotVisible(_) | HistoryError::HistoryMissing { .. }) => {
+            listing.last_id = Some(id)
+        }
         Err(error) => return Err(convert_history_error(error)),
     }
     Ok(listing)

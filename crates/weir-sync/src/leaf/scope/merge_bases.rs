@@ -1,4 +1,4 @@
-//! Asks hubs for merge bases, without adding to an overload (journal/design/hub-admission.md).
+//! Asks hubs for merge bases and nearest tags, without adding to an overload (journal/design/hub-admission.md).
 //!
 //! Equal requests share one query, of which one copy is outstanding. It is withdrawn when its last request ends, and is
 //! repeated only after a backoff.
@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use lru::LruCache;
 use rand::Rng;
-use weir_format::Id;
 
 use super::lookups::is_at_query_limit;
+use crate::ancestry_query::AncestryQuery;
 use crate::replica::{Replica, compute_backoff};
 use crate::{
-    Capabilities, ConnectionId, ErrorCode, Listing, ListingQuery, Message, NodeState, Response,
-    SyncError, Time,
+    Capabilities, ConnectionId, ErrorCode, Listing, Message, NodeState, Response, SyncError, Time,
 };
 
 /// The first and the longest delay before a hub is asked again about a manifest that it does not show yet.
@@ -28,13 +27,10 @@ const REFUSAL_DELAYS: (Duration, Duration) = (Duration::from_millis(250), Durati
 const RESEND_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 const MAX_REFUSAL_COUNT: NonZeroUsize = NonZeroUsize::new(1024).expect("the count is not zero");
 
-/// The two manifests of a query, sorted.
-type Heads = [Id; 2];
-
 pub(in crate::leaf) struct MergeBaseLookups {
-    lookups: BTreeMap<Heads, Lookup>,
+    lookups: BTreeMap<AncestryQuery, Lookup>,
     /// For each query that hubs have refused: how often, and until when it is not sent.
-    refusals: LruCache<Heads, (u32, Time)>,
+    refusals: LruCache<AncestryQuery, (u32, Time)>,
     /// The hub that is asked. Merge bases are the same on all that have both heads.
     source: Option<ConnectionId>,
     /// How often in a row it has lacked a head.
@@ -91,7 +87,7 @@ fn add_jitter(replica: &mut Replica, delay: Duration) -> Duration {
 }
 
 fn make_refusal_error() -> SyncError {
-    let message = "the hub is too busy to find the merge bases for .git";
+    let message = "the hub is too busy to answer a query for .git";
     SyncError::new(ErrorCode::Overloaded, message)
 }
 
@@ -101,15 +97,14 @@ impl MergeBaseLookups {
         &mut self,
         replica: &mut Replica,
         request_id: u64,
-        mut heads: Heads,
+        question: AncestryQuery,
         is_optional: bool,
     ) {
-        heads.sort_unstable();
-        let refusal = self.refusals.peek(&heads);
+        let refusal = self.refusals.peek(&question);
         if is_optional && refusal.is_some_and(|&(_, end_time)| replica.now < end_time) {
             return replica.reply(request_id, Err(make_refusal_error()));
         }
-        let lookup = self.lookups.entry(heads).or_default();
+        let lookup = self.lookups.entry(question).or_default();
         lookup.requests.push((request_id, is_optional));
     }
 
@@ -148,10 +143,10 @@ impl MergeBaseLookups {
     }
 
     /// Ends the query `query_id`, and returns its lookup.
-    fn finish_query(&mut self, query_id: u64) -> Option<(Heads, &mut Lookup)> {
-        self.lookups.iter_mut().find_map(|(&heads, lookup)| {
+    fn finish_query(&mut self, query_id: u64) -> Option<(AncestryQuery, &mut Lookup)> {
+        self.lookups.iter_mut().find_map(|(&question, lookup)| {
             lookup.query.take_if(|query| query.id == query_id)?;
-            Some((heads, lookup))
+            Some((question, lookup))
         })
     }
 
@@ -162,7 +157,7 @@ impl MergeBaseLookups {
         query_id: u64,
         listing: &Listing,
     ) -> bool {
-        let Some((heads, lookup)) = self.finish_query(query_id) else {
+        let Some((question, lookup)) = self.finish_query(query_id) else {
             return false;
         };
         let result = match listing.last_id {
@@ -184,21 +179,25 @@ impl MergeBaseLookups {
                 ErrorCode::NotFound,
                 format!("the hub has no manifest {id}"),
             )),
-            None => Ok(Response::MergeBases(Vec::from_iter(
-                listing.entries.iter().map(|&(id, _)| id),
-            ))),
+            None => {
+                let ids = listing.entries.iter().map(|&(id, _)| id).collect();
+                Ok(match question {
+                    AncestryQuery::MergeBases(_) => Response::MergeBases(ids),
+                    AncestryQuery::NearestTag { .. } => Response::TaggedManifests(ids),
+                })
+            }
         };
         for (request_id, _) in lookup.requests.drain(..) {
             replica.reply(request_id, result.clone());
         }
-        self.lookups.remove(&heads);
-        self.refusals.pop(&heads);
+        self.lookups.remove(&question);
+        self.refusals.pop(&question);
         true
     }
 
     /// Fails the optional requests of the query `query_id`. Any others that have joined it send it again.
     pub(in crate::leaf) fn handle_refusal(&mut self, replica: &mut Replica, query_id: u64) {
-        let Some((heads, lookup)) = self.finish_query(query_id) else {
+        let Some((question, lookup)) = self.finish_query(query_id) else {
             return;
         };
         lookup.due_time = Time::ZERO;
@@ -208,7 +207,7 @@ impl MergeBaseLookups {
         {
             replica.reply(request_id, Err(make_refusal_error()));
         }
-        let (count, end_time) = self.refusals.get_or_insert_mut(heads, Default::default);
+        let (count, end_time) = self.refusals.get_or_insert_mut(question, Default::default);
         let delay = compute_backoff(REFUSAL_DELAYS.0, *count, REFUSAL_DELAYS.1);
         *end_time = replica.now + add_jitter(replica, delay);
         *count += 1;
@@ -220,7 +219,7 @@ impl MergeBaseLookups {
         if is_new_source {
             self.miss_count = 0;
         }
-        for (&heads, lookup) in &mut self.lookups {
+        for (&question, lookup) in &mut self.lookups {
             let is_closed = |query: &mut SentQuery| !replica.is_established(query.connection);
             if lookup.query.take_if(is_closed).is_some()
                 || (is_new_source && lookup.query.is_none())
@@ -237,6 +236,15 @@ impl MergeBaseLookups {
                 replica.wake_at(lookup.due_time);
                 continue;
             }
+            let is_current = replica.has_capabilities(source, Capabilities::RELEASE_0_7);
+            if !is_current && matches!(question, AncestryQuery::NearestTag { .. }) {
+                let message = "a hub of 0.6.0 cannot find the nearest tag";
+                let error = SyncError::new(ErrorCode::UnsupportedVersion, message);
+                for (request_id, _) in lookup.requests.drain(..) {
+                    replica.reply(request_id, Err(error.clone()));
+                }
+                continue;
+            }
             if let Some(query) = lookup.query {
                 query.withdraw(replica);
                 let delay = compute_backoff(RESEND_DELAYS.0, lookup.resend_count, RESEND_DELAYS.1);
@@ -245,13 +253,16 @@ impl MergeBaseLookups {
             }
             let request_id = replica.allocate_number();
             let is_optional = lookup.requests.iter().all(|&(_, is_optional)| is_optional);
-            if is_optional && replica.has_capabilities(source, Capabilities::RELEASE_0_7) {
+            if is_optional
+                && is_current
+                && let AncestryQuery::MergeBases(heads) = question
+            {
                 replica.send(
                     source,
                     &Message::FindOptionalMergeBases { request_id, heads },
                 );
             } else {
-                let query = ListingQuery::MergeBases(heads);
+                let query = question.into();
                 replica.send(source, &Message::List { request_id, query });
             }
             // The leaf does not leave its hub because an optional query is slow.

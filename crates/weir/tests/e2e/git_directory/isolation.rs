@@ -176,3 +176,65 @@ fn commit_with_an_lfs_file_has_the_content_where_an_export_has_a_pointer() {
         "content"
     );
 }
+
+#[test]
+fn forced_merge_of_an_export_and_squash_from_a_copy_are_refused_until_they_are_undone() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    merge_landing_in_copy(&bob);
+    let forced_pull = "--allow-unrelated-histories ../export main";
+    for arguments in [
+        &format!("--no-edit {forced_pull}"),
+        &format!("--no-commit {forced_pull}"),
+        &format!("--squash {forced_pull}"),
+        "--squash ../copy HEAD",
+    ] {
+        bob.run_git(&format!("pull --no-rebase {arguments}"));
+        assert!(bob.directory.join("faulty.txt").exists());
+        let outcome = bob.try_json(&["commit", "-m", "Task"]);
+        let hint = get_string(&outcome.expect_error(1, "invalid_state"), "hint");
+        assert!(hint.contains("`git reset --merge ORIG_HEAD`"), "{hint}");
+        bob.run_git("reset --merge ORIG_HEAD");
+        bob.write_file("task.txt", arguments);
+        let result = bob.run_json(&["commit", "-m", "Task"]);
+        assert_eq!(result["changed_file_count"], 1);
+    }
+}
+
+#[test]
+fn merge_of_another_project_is_an_edit() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    bob.run_git("init --initial-branch main ../project");
+    bob.write_file("../project/vendored.txt", "");
+    bob.run_git("-C ../project add --all");
+    bob.run_git("-C ../project commit -m Vendored");
+    bob.run_git("pull --no-rebase --no-edit --allow-unrelated-histories ../project main");
+    let result = bob.run_json(&["commit", "-m", "Task"]);
+    assert_eq!(result["changed_file_count"], 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a committed squash of landings is an edit")]
+fn committed_squash_from_a_copy_is_refused() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    merge_landing_in_copy(&bob);
+    bob.run_git("pull --no-rebase --squash ../copy HEAD");
+    bob.run_git("commit -m Squash");
+    assert_ne!(
+        bob.try_json(&["commit", "-m", "Task"]).exit_status,
+        Some(0),
+        "known issue: a committed squash of landings is an edit"
+    );
+}
+
+/// Copies the agent's `.git` into the new tree `../copy`, which then merges `main`.
+fn merge_landing_in_copy(agent: &Agent) {
+    agent.write_file("task.txt", "");
+    agent.run_json(&["commit", "-m", "Start"]);
+    agent.run_json(&["pull"]);
+    agent.run_json(&["worktree", "add", "../copy", "HEAD", "--no-git"]);
+    let copy = Agent::new(agent.directory.with_file_name("copy"), "copy");
+    let mut command = Command::new("cp");
+    command.args(["-a", ".git", "../copy/"]);
+    command.current_dir(&agent.directory).run().expect_success();
+    copy.run_json(&["merge", "main"]);
+}

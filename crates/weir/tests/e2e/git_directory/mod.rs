@@ -31,7 +31,9 @@ mod reads;
 mod settings;
 mod splicing;
 mod submodules;
+mod tags;
 mod twin;
+mod waits;
 mod writes;
 
 use std::process::Command;

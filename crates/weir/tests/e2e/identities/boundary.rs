@@ -212,7 +212,7 @@ fn a_sandbox_reads_the_shared_git_packs_and_cannot_change_them() {
             .map(|path| list_inodes(&sandbox.directory.join(path)));
         assert_eq!(linked_inodes, shared_inodes);
         assert!(own_inodes.is_disjoint(&shared_inodes));
-        let script = "for path in .weir/git-packs/pack/*; do
+        let script = "for path in .weir/git-packs/pack/* .git/weir-objects/pack/*; do
               for command in 'chmod u+w' 'truncate -s 0' touch rm 'ln -t .git'; do
                 if $command $path 2> /dev/null; then echo $command $path; fi
               done
@@ -221,6 +221,38 @@ fn a_sandbox_reads_the_shared_git_packs_and_cannot_change_them() {
             git show HEAD:README; git stash pop -q; weir commit -m Two > /dev/null; git show HEAD:README";
         assert_eq!(sandbox.run_script(script), "one\ntwo\n");
     }
+}
+
+#[test]
+fn copies_and_clones_of_a_sandboxs_tree_stay_whole_after_its_removal() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    let run_script = |script| {
+        let mut command = std::process::Command::new("sh");
+        command.args(["-ec", script]);
+        let command = command.current_dir(sandbox.directory.parent().unwrap());
+        crate::support::CommandExt::run(command.env("TREE", &sandbox.directory)).expect_success()
+    };
+    run_script("cp -a $TREE copy; git clone -q $TREE clone; git -C $TREE gc -q");
+    sandbox.run_json("status");
+    run_script("git clone -q $TREE later-clone");
+    let path = sandbox.directory.to_str().unwrap();
+    host.leaf.run_json(&["worktree", "remove", path]);
+    let script = "for name in copy clone later-clone; do git -C $name fsck --no-dangling; git -C $name show HEAD:README; done";
+    assert_eq!(run_script(script), "one\none\none\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a clone after git gc borrows the sandbox's packs")]
+fn clone_directly_after_git_gc_borrows_no_objects() {
+    let message = "known issue: a clone after git gc borrows the sandbox's packs";
+    let host = Host::start().expect(message);
+    let script = "git gc -q; git clone -q . .git/clone; cat .git/clone/.git/objects/info/alternates 2> /dev/null || true";
+    assert_eq!(
+        host.add_sandbox("agent").run_script(script),
+        "",
+        "{message}"
+    );
 }
 
 #[test]

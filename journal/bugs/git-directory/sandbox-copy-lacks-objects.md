@@ -1,0 +1,25 @@
+# A copy or a clone of a sandbox's tree lacks objects
+
+**Found by** testers (models).
+
+**How it showed.** `git diff` failed in a `cp -a` of a tree with its own token. A `git clone` of one lost all 400 blobs after three large landings.
+
+**Cause.** Such a `.git` reads the leaf's shared packs through an alternate, since a sandbox could write through a hard link of its own (I15). The alternate was in the unlisted `.weir`.
+A local `git clone` keeps an absolute path to each alternate of its source, and weir later deleted those packs.
+
+**Fix.** The alternate is a read-only mount inside `.git`, so a copy has it. An empty `shallow` file makes `git clone` fetch the objects instead of linking and borrowing them, and hides no commit.
+
+| Option, none of the others built | Why not |
+|---|---|
+| A private copy of the packs | About 150 MB for each sandbox at 60,000 files, and a copy of each changed file in each checkout |
+| Keeping the packs that a clone needs | weir does not learn of the clone, and the tree's removal would break it anyway |
+| Symlinks in `objects/pack` | `git clone` refuses them, and a copy's would dangle |
+| Links of another owner in `objects/pack` | A container's root can write them |
+| An overlay mount on `objects/pack` | git sets a pack's mtime, which copies it up, and changing a lower layer is undefined |
+| A directory or a socket named `shallow`, which git cannot open | `git fetch --depth` cannot replace the first, and libgit2 fails on the second |
+
+**Cost.** One more mount for each sandbox. `git rev-parse --is-shallow-repository` prints `true` there.
+
+**Open.** `git gc` deletes the empty file, and the next weir command restores it. A clone in between borrows the packs. A tree that 0.6.0 added keeps its alternate in `.weir`, since its running sandbox might not get a new mount.
+
+**Tests:** `copies_and_clones_of_a_sandboxs_tree_stay_whole_after_its_removal` and, expected to fail, `clone_directly_after_git_gc_borrows_no_objects`, in `crates/weir/tests/e2e/identities/boundary.rs`.
