@@ -37,6 +37,7 @@ Each search has three terms and one rollback, unless the row says otherwise. The
 
 The first searches with changes of voters had no symmetry reduction, and did not end within 36 minutes. Nodes that vote in the same configurations are now interchangeable, and share one slot for their reports.
 Changes of voters with two entries, and five fixed voters with three terms, have no finished search. They rest on the argument above, on partial searches and on the random schedules.
+A later attempt gave each 1,000 s on three threads of a busy machine, and found no violation: 18 million states of five voters, 29 million of three to four, and 92 million of four to three.
 
 ## What the implementation added
 

@@ -15,11 +15,11 @@ Run 2 has one rollback, which P6 allows. In the end A and B have the same files 
 
 ## Designs
 
-These were compared by reasoning, and none was built.
+The first was built, and the others were compared by reasoning.
 
 | Design | What it loses |
 |---|---|
-| Never demote below three voters | Every restart beside a killed hub stops landings |
+| Never demote below three voters | Every restart beside a killed hub stops landings: `test_no_restart_waits_for_a_voter_that_has_exited` failed, as did a test of a lost log |
 | Demote only after a clean exit's notice, or only when another voter is about to stop cleanly | The same, after a crash |
 | Demote only if new connections are refused | A killed container's address is silent, and an exited hub's proxy accepts. A firewall that rejects still causes the stall |
 | A child process outlives the hub, and reports its exit | It dies with a container, and then nothing separates the runs |

@@ -9,4 +9,4 @@
 
 **Cost.** Five or more hubs in that layout now survive one sudden failure of a voter, and not two. A restart beside a silent voter [stops landings](restart-beside-dead-voter.md) unless a learner has replaced it, which takes 10 s.
 
-**Tests.** `no_site_keeps_half_of_the_voters_if_two_sites_have_one_hub_each` and `exited_one_of_three_voters_is_replaced_before_its_timeout`, of the planner. The tester's case failed before the change, and passes after it.
+**Tests.** `no_site_keeps_half_of_the_voters_if_two_sites_have_one_hub_each` and `exited_one_of_three_voters_is_replaced_before_its_timeout`, of the planner. The first fails without the limit. The tester's case failed before the change, and passes after it.

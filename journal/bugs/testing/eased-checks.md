@@ -68,12 +68,12 @@ An audit (a model) listed these. A second model, which wrote none of them, read 
 | Change | Verdict | Now |
 |---|---|---|
 | 787ddd6b: the history checker calls `msync` before it unmaps | It hid a hang of the product | The call is gone (471dbfd7) |
-| 5893d77b: its agents use a descriptor of a mounted tree, not its path | It hid the empty directory during a remount | Not restored when this was read |
+| 5893d77b: its agents use a descriptor of a mounted tree, not its path | It hid the empty directory during a remount | They use the path again (6779309c) |
 | 65b0b23b: the simulator waives liveness after a dead leader's demotion | It hid [a stall](../landing/demoted-voter-cannot-vote.md) | The waiver is gone. The seed no longer reaches the case, so a scripted test is the expected failure. The older waiver, for a hub that dies while the others lack a majority, still covers most such runs |
 | 7ab55067: eight expected failures became passing tests | The two of rollbacks are fair. Six required a broken promise | All six assert the promise again. [Two now pass](../replication/minimum-rate-outruns-slow-hub.md), and four are expected failures |
-| 280c12b4, 407b6086: commands pass `-C`, and "cannot enter directory" is retryable | They hid failures in a replaced mount | Not restored when this was read |
+| 280c12b4, 407b6086: commands pass `-C`, and "cannot enter directory" is retryable | They hid failures in a replaced mount | 6779309c removed that exemption and an extra `status`. I/O errors of a command whose server was killed are still retried |
 | 3ee9f729: one hub's `pushed_by` is enough | It hid a fault | 985034e8 requires every hub's last answer, which is as strict as the promise |
-| df747255: the read-only sandbox and a planted bug were deleted | The set-up was wrong, and was not replaced | Not replaced when this was read |
+| df747255: the read-only sandbox and a planted bug were deleted | The set-up was wrong, and was not replaced | 441b3fd3 has a sandbox whose token the hubs refuse, and the planted bug again |
 | 480c0d75, 246db4d1: failures during the inspection of disks are excused | Too wide: it excused pushes beside two running hubs | Without a majority it excuses only landings, pulls and the leader's other requests. It excuses the rest only while fewer than two hubs run |
 | 77b324fc: faults leave one copy of each ledger page | The old faults were wrong, but the run had also shown [a wrong answer](../replication/lost-ledger-page-hides-result.md) | Fixed in e35ceca5. `a_query_of_a_ledger_whose_page_no_hub_can_read_fails_on_both_hubs` has the double loss |
 | 72454edd: a refusal as reverted work may rest on one restored line | Right, since the leader refuses for one hunk. Comparing sets also accepts a tip that has the line elsewhere in the file. An exact check would repeat the product's diff | Kept, and too wide by that case |
@@ -86,6 +86,21 @@ An audit (a model) listed these. A second model, which wrote none of them, read 
 | c7a1440f: three tests clone with `--no-git` | Fair. Each needs a leaf without some history, which a `.git` now fetches, and no assertion changed | Kept |
 
 After the repairs, 400 new seeds each of `rollback`, `data-loss`, `identities`, `landing` and `leaf-disks` had no violation.
+
+## The changes of 0.7.0, up to 180665c6
+
+The same model read the removed and changed lines of existing tests and checkers since 787ddd6b, apart from those of the benchmarks. These became weaker. The others follow a fix, or are stricter.
+
+| Change | Verdict |
+|---|---|
+| Merges of repeated lines may conflict once in 200 more than git's | The stated cost of fixing wrong clean merges |
+| A killed server no longer keeps unsynced stores into an edited file. The test syncs them, and requires the mark | The cost of removing passthrough. The loss is reported |
+| The confinement test accepts any open head by `Person` outside `main` that `main` contains | Wider than the fix: it goes by the author, not by whether git pushed the branch |
+| A test of conflicting branch names lands with `weir land`, not with `git push` | It follows a fix, and no longer covers that push |
+| Three tests of upgrades no longer assert a refusal before finalization, and one of a 0.5.0 command line is gone | Right, since 0.6.0 has those features |
+| Two tests of the old index of landings went with it: a landed copy of an import, and near heads | The new index has a comparison with the walk that includes imports, and a bound on reads. Neither names those cases |
+| 2d04b0bc: restored hubs need not refuse a revoked token's connection before bootstrap | The assertion went with a fix of this release that was undone |
+| ba838d84: the simulator's coverage is judged on 100 seeds, not 20 | As strict: still one of each kind of work for each seed |
 
 ## New tests
 
