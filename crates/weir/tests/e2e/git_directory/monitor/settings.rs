@@ -8,12 +8,13 @@ use crate::support::{CommandExt, wait_until};
 
 /// Waits until `git status` opens `expected_count` directories, or in a plain tree has no untracked cache. It fails if git would examine an unchanged file.
 fn wait_for_cached_status(fixture: &Fixture, expected_count: usize) {
+    let is_mounted = fixture.agent.directory.join(".weir/mount").exists();
     // The hook may time out on a loaded machine. These commands leave the index as weir wrote it.
     wait_until("git trusts the index and its untracked cache", || {
         let command_line = "--no-optional-locks status";
         let mut command = fixture.build_git_command(&fixture.agent.directory, command_line);
         let trace = command.env("GIT_TRACE2_PERF", "1").run().stderr;
-        let is_cached_as_expected = match fixture.agent.directory.join(".git").is_symlink() {
+        let is_cached_as_expected = match is_mounted {
             true => trace.contains(&format!("opendir:{expected_count}\n")),
             false => !trace.contains("opendir:"),
         };
