@@ -5,6 +5,8 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::mpsc::channel;
+use std::time::Duration;
 
 /// Turns the errors which say that a path names nothing, `ENOENT` and `ENOTDIR`, into `None`.
 /// Unlike [`Path::exists`] and [`Result::ok`], it keeps every other error.
@@ -37,33 +39,38 @@ pub fn start_writeback(file: &File) {
 ///
 /// The call waits for the writes of every process, for minutes on a busy disk, and no signal ends it. A killed process
 /// keeps the descriptors of that thread meanwhile, and with them their locks and connections.
-pub fn sync_file_system(file: BorrowedFd<'_>) -> io::Result<()> {
+///
+/// After `timeout` it fails with [`io::ErrorKind::TimedOut`], and leaves that thread running.
+pub fn sync_file_system(file: BorrowedFd<'_>, timeout: Duration) -> io::Result<()> {
     let descriptor = file.as_raw_fd();
-    let sync = || {
-        // SAFETY: `file` keeps the descriptor open.
+    let sync = move || {
+        // SAFETY: `file` keeps the descriptor open until this function returns, and after that the thread's own table does.
         match unsafe { libc::syncfs(descriptor) } {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
     };
-    let isolate_and_sync = || {
+    let ((isolation_sender, isolation), (result_sender, result)) = (channel(), channel());
+    let isolate_and_sync = move || {
         let (last, flags) = (libc::c_uint::MAX, libc::CLOSE_RANGE_UNSHARE);
-        // SAFETY: the first call gives this thread its own table, and the thread uses no other descriptor.
-        unsafe {
-            if libc::syscall(libc::SYS_close_range, descriptor + 1, last, flags) == 0
-                && descriptor > 0
-            {
-                libc::syscall(libc::SYS_close_range, 0, descriptor - 1, 0);
-            }
+        // SAFETY: the call gives this thread its own table, and the thread uses no other descriptor.
+        let is_isolated =
+            unsafe { libc::syscall(libc::SYS_close_range, descriptor + 1, last, flags) } == 0;
+        if is_isolated && descriptor > 0 {
+            // SAFETY: the table is this thread's own.
+            unsafe { libc::syscall(libc::SYS_close_range, 0, descriptor - 1, 0) };
         }
-        sync()
+        let _ = isolation_sender.send(is_isolated);
+        let _ = result_sender.send(sync());
     };
-    std::thread::scope(|scope| {
-        match std::thread::Builder::new().spawn_scoped(scope, isolate_and_sync) {
-            Ok(thread) => thread.join().expect("the thread only makes system calls"),
-            Err(_) => sync(),
-        }
-    })
+    if std::thread::Builder::new().spawn(isolate_and_sync).is_err() {
+        return sync();
+    }
+    let timeout = match isolation.recv() {
+        Ok(true) => timeout,
+        _ => Duration::MAX,
+    };
+    (result.recv_timeout(timeout)).unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
 
 /// Makes the creations, renames and removals in the directory `path` durable.

@@ -25,6 +25,9 @@ const MAX_OTHER_DIRTY_BYTES: u64 = 48 << 20;
 /// How long it waits for that. Another tree's checkout is written back within this time, and a build's output is not.
 const DIRTY_DATA_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRTY_DATA_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a flush waits for `syncfs` if it has another way. Other processes' writes can make that call take minutes,
+/// and the leaf's lock is held meanwhile.
+const FILE_SYSTEM_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// An awaited flush accepts this much more of that data for each fsync that syncing the whole file system saves.
 const DIRTY_BYTES_PER_FSYNC: u64 = 32 << 10;
 /// Otherwise it has up to this many fsyncs in progress.
@@ -99,6 +102,8 @@ pub(crate) enum FlushPriority {
     /// As `Awaited`, for a daemon that stops. Instead of a slow `syncfs` for displaced inodes, the flush fails with
     /// [`Error::Interrupted`], and the next process takes over the transitions.
     Stopping,
+    /// As `Stopping`, for a command without a daemon, which first tries that `syncfs`.
+    Exiting,
     /// The flush fails with [`Error::Interrupted`].
     Canceled,
 }
@@ -201,12 +206,17 @@ pub(crate) fn sync_files<'a>(
     let max_fsync_count =
         (descriptor_limit / DESCRIPTOR_LIMIT_PER_FSYNC).clamp(1, CONCURRENT_FSYNC_COUNT);
     let mut remaining_paths = Vec::from_iter(paths);
+    let mut has_timed_out = false;
     while !remaining_paths.is_empty() {
         let max_group_size = match get_priority() {
             FlushPriority::Canceled => return Err(Error::Interrupted),
             FlushPriority::Background => 1,
-            _ if is_file_system_sync_faster(disk, remaining_paths.len()) => {
-                return Ok(sync_file_system(disk));
+            _ if !has_timed_out && is_file_system_sync_faster(disk, remaining_paths.len()) => {
+                if let Some(outcome) = sync_file_system(disk, FILE_SYSTEM_SYNC_TIMEOUT) {
+                    return Ok(outcome);
+                }
+                has_timed_out = true;
+                continue;
             }
             _ if is_large => max_fsync_count as usize,
             _ => 1,
@@ -257,7 +267,7 @@ fn sync_paths<'a>(
             }
             Ok(None) => {}
             Err(error) if error.is_permission_denied() => {
-                return Ok(Some(sync_file_system(cursor.disk)));
+                return Ok(sync_file_system(cursor.disk, Duration::MAX));
             }
             Err(error) => return Err(error),
         }
@@ -324,7 +334,9 @@ fn sync_in_bulk(
             return Ok(Some(SyncOutcome::Failed(error)));
         }
     }
-    Ok(wait_for_low_dirty_data(disk, get_priority).then(|| sync_file_system(disk)))
+    Ok(wait_for_low_dirty_data(disk, get_priority)
+        .then(|| sync_file_system(disk, Duration::MAX))
+        .flatten())
 }
 
 /// Returns whether a `syncfs` would write at most [`MAX_OTHER_DIRTY_BYTES`]. Only a background flush waits for that.
@@ -348,11 +360,13 @@ fn sync_displaced_inodes(
     get_priority: impl Fn() -> FlushPriority,
 ) -> Result<SyncOutcome> {
     let is_cheap = wait_for_low_dirty_data(disk, &get_priority);
-    match get_priority() {
-        FlushPriority::Canceled => Err(Error::Interrupted),
-        FlushPriority::Stopping if !is_cheap => Err(Error::Interrupted),
-        _ => Ok(sync_file_system(disk)),
-    }
+    let timeout = match get_priority() {
+        FlushPriority::Canceled => return Err(Error::Interrupted),
+        FlushPriority::Stopping if !is_cheap => return Err(Error::Interrupted),
+        FlushPriority::Stopping | FlushPriority::Exiting => FILE_SYSTEM_SYNC_TIMEOUT,
+        FlushPriority::Background | FlushPriority::Awaited => Duration::MAX,
+    };
+    sync_file_system(disk, timeout).ok_or(Error::Interrupted)
 }
 
 /// Returns `None` for a removal or a symlink, which are synced with their directory.
@@ -368,10 +382,15 @@ fn open_path(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<Own
 }
 
 /// The root was opened before this process wrote any file, so the call reports each writeback error of those.
-fn sync_file_system(disk: &Disk) -> SyncOutcome {
-    match disk.system.sync_file_system(disk.root()) {
-        Ok(()) => SyncOutcome::Durable,
-        Err(error) => SyncOutcome::Failed(Error::from_io("sync the file system of", b"", error)),
+/// Returns `None` if the call has not ended within `timeout`.
+fn sync_file_system(disk: &Disk, timeout: Duration) -> Option<SyncOutcome> {
+    match disk.system.sync_file_system(disk.root(), timeout) {
+        Ok(has_ended) => has_ended.then_some(SyncOutcome::Durable),
+        Err(error) => Some(SyncOutcome::Failed(Error::from_io(
+            "sync the file system of",
+            b"",
+            error,
+        ))),
     }
 }
 

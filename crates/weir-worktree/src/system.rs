@@ -58,7 +58,8 @@ pub(crate) trait System: Sync {
     /// Like an fsync, it reports a writeback error once.
     fn write_back_files(&self, files: &[OwnedFd]) -> io::Result<()>;
 
-    fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()>;
+    /// Returns whether the call has ended within `timeout`.
+    fn sync_file_system(&self, file: BorrowedFd<'_>, timeout: std::time::Duration) -> Result<bool>;
 
     /// Returns the size of the dirty pages of the whole machine.
     fn read_dirty_bytes(&self) -> Option<u64>;
@@ -194,9 +195,15 @@ impl System for Linux {
         Ok(())
     }
 
-    fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()> {
-        let result = weir_os::files::sync_file_system(file);
-        result.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))
+    fn sync_file_system(&self, file: BorrowedFd<'_>, timeout: std::time::Duration) -> Result<bool> {
+        match weir_os::files::sync_file_system(file, timeout)
+            .map_err(|error| Errno::from_io_error(&error))
+        {
+            Ok(()) => Ok(true),
+            Err(Some(errno)) => Err(errno),
+            // Only the timeout has no error number.
+            Err(None) => Ok(false),
+        }
     }
 
     fn read_dirty_bytes(&self) -> Option<u64> {

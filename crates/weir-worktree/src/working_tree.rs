@@ -76,6 +76,8 @@ impl Shared {
         let Some(job) = FlushJob::begin(&mut self.tree.lock()) else {
             return Ok(());
         };
+        // Otherwise the next process could not tell whether the page cache has survived.
+        let can_hand_over = self.tree.lock().journal.cache_identity().superblock_id != 0;
         let outcome = job.run(|| match *self.schedule.lock() {
             Schedule {
                 is_discarded: true, ..
@@ -83,6 +85,9 @@ impl Shared {
             Schedule {
                 is_stopping: true, ..
             } if self.is_background => FlushPriority::Stopping,
+            Schedule {
+                is_stopping: true, ..
+            } if can_hand_over => FlushPriority::Exiting,
             Schedule {
                 is_stopping: true, ..
             } => FlushPriority::Awaited,

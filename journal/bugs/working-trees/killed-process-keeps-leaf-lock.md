@@ -19,10 +19,14 @@ Two commands without a daemon had been running for 125 s, and had the same stack
 
 **Fix.** The call runs on a thread whose only descriptor is the tree's root. It changes no file, so the next process may start beside it.
 
+**The second half.** The checker then failed again: a command without a daemon had taken the lock, and waited in the same call for over 30 s. A flush that is awaited now gives the call 5 s.
+A large one then syncs its files one by one. At a process's end, one for a file that has left its path leaves the journal to the next process, as a kill does.
+The abandoned call can take a writeback error, which the kernel reports once; so can any other process's `syncfs`. The tests are in `slow_syncfs.rs`.
+
 **What stays.**
 
-- The killed process remains a zombie until the call returns.
-- A command without a daemon still waits for that call before it exits, whatever its `--timeout`, and holds the lock meanwhile. Abandoning the call could hide a writeback error, which the kernel reports once.
+- The process cannot be reaped until the call returns.
+- The call is still awaited without a bound for a file that cannot be opened, and where the next process could not tell whether the page cache has survived.
 - A killed process keeps the lock during an `fsync` of its own files, which took at most 0.24 s in those 300 kills. By the stacks there, it also waits for a request that a mount's server has already read, and so for a paused server.
 
 The checker now prints the kernel's stacks of a killed daemon or server every 10 s until it has ended.

@@ -227,14 +227,14 @@ impl System for SimulatedSystem {
         Linux.sync_file(file)
     }
 
-    fn sync_file_system(&self, file: BorrowedFd<'_>) -> Result<()> {
+    fn sync_file_system(&self, file: BorrowedFd<'_>, _: std::time::Duration) -> Result<bool> {
         FAULTS.with_borrow_mut(|faults| faults.file_system_sync_count += 1);
         take_writeback_error()?;
         if is_simulating() {
-            return Ok(());
+            return Ok(true);
         }
         // `Linux` copies the descriptor table, and the kernel then refuses the leases of concurrent tests.
-        rustix::fs::syncfs(file)
+        rustix::fs::syncfs(file).map(|()| true)
     }
 
     fn read_boot_id(&self) -> io::Result<Vec<u8>> {

@@ -50,6 +50,7 @@ mod scope;
 mod scoped_log;
 mod secrets;
 mod shared_leaf;
+mod slow_syncfs;
 mod snapshots;
 mod socket_api;
 mod stale_membership;
