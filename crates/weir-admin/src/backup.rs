@@ -12,6 +12,7 @@ use clap::Subcommand;
 use serde_json::json;
 use weir_console::context::CommandContext;
 use weir_console::output::{escape_local_path, format_count};
+use weir_format::{Kind, Reference};
 use weir_lib::progress::{Progress, ProgressDeadline};
 use weir_lib::{ApiError, ApiResult, ErrorCode, VisibleSummary};
 use weir_node::{
@@ -19,8 +20,8 @@ use weir_node::{
     ScopeConfig, lock_directory, write_private_file,
 };
 use weir_store::disk::FileDisk;
-use weir_store::{IntactFrames, LogPosition, StoreStatus, VerifyReport, verify_log};
-use weir_sync::{Request, TransferMeter};
+use weir_store::{IntactFrames, LogPosition, Store, StoreStatus, VerifyReport, verify_log};
+use weir_sync::{AdminChange, Membership, Release, Request, TransferMeter};
 
 use super::backup_epoch::{Baseline, get_hub_epoch};
 use super::backup_pull::{
@@ -154,6 +155,16 @@ fn create_backup(
     if let Some(epoch) = accepted_epoch
         && let Some(leaf) = open_backup(directory, &config)?
     {
+        let release = read_finalized_release(leaf.store())?;
+        if let Some(hub) = statuses.iter().find(|hub| hub.release < release) {
+            let message = format!(
+                "the backup is finalized at weir {release}, so it could not be restored into {}, which runs {}",
+                hub.name, hub.release
+            );
+            return Err(ApiError::new(ErrorCode::InvalidState, message).with_hint(
+                "update the backup that the hubs were restored from, or use a new directory",
+            ));
+        }
         let hub_epoch = statuses.iter().map(get_hub_epoch).max().unwrap_or(0);
         Baseline::accept_epoch(directory, leaf.store(), epoch, hub_epoch)?;
     }
@@ -191,6 +202,18 @@ fn create_backup(
             hub_names.join(", ")
         )
     })
+}
+
+/// Returns the release at which the admin records in `store` finalize a cluster. It passes over damaged ones.
+fn read_finalized_release(store: &Store) -> ApiResult<Release> {
+    let mut membership = Membership::default();
+    for id in store.list_admin_ids()? {
+        let kind = Kind::Admin;
+        if let Ok(Some(artifact)) = store.read_artifact(Reference { id, kind }) {
+            membership.apply_change(AdminChange::decode_unverified(artifact.content())?);
+        }
+    }
+    Ok(membership.get_finalized_release())
 }
 
 /// Rehashes the backup, and fetches again whatever is damaged.

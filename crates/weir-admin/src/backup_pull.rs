@@ -161,7 +161,7 @@ fn pull_from_serving_hubs(
         let hub = leaf_config.find_hub(&name)?;
         let timeout = context.get_timeout();
         // It is `None` if the hub has failed since it reported its status.
-        let can_pull = if !wait_until_shown(config, hub, &status, timeout)? {
+        let can_pull = if !wait_until_shown(config, hub, &status, timeout) {
             None
         } else if is_incomplete {
             if merged_vector.includes(vector)
@@ -235,13 +235,13 @@ fn pull_from_serving_hubs(
 }
 
 /// Waits until `hub` shows the branch records that it had only stored in `status`. They may have been acknowledged, and a
-/// pull brings only shown ones. Returns `false` if the hub stops serving.
+/// pull brings only shown ones. Returns `false` if the hub stops serving, stalls or needs longer than `timeout`.
 fn wait_until_shown(
     config: &ClientConfig,
     hub: &HubAddress,
     status: &Status,
     timeout: Duration,
-) -> ApiResult<bool> {
+) -> bool {
     let list_unshown = |status: &Status| {
         let group = status.consensus.as_ref();
         group
@@ -250,20 +250,14 @@ fn wait_until_shown(
     };
     let mut awaited_records = list_unshown(status);
     let deadline = Instant::now() + timeout;
-    while let Some(name) = awaited_records.keys().next() {
-        if Instant::now() >= deadline {
-            let message = format!(
-                "{} does not show its newest record of {name:?} yet",
-                hub.name
-            );
-            return Err(
-                ApiError::new(ErrorCode::Timeout, message).with_hint("run the same command again")
-            );
-        }
+    while !awaited_records.is_empty() {
         std::thread::sleep(POLL_INTERVAL);
         let Ok(statuses) = find_serving_hubs(config, std::slice::from_ref(hub)) else {
-            return Ok(false);
+            return false;
         };
+        if statuses[0].is_stalled || Instant::now() >= deadline {
+            return false;
+        }
         let unshown_records = list_unshown(&statuses[0]);
         awaited_records.retain(|name, awaited| {
             unshown_records
@@ -271,7 +265,7 @@ fn wait_until_shown(
                 .is_some_and(|record| record.shown < awaited.stored)
         });
     }
-    Ok(true)
+    true
 }
 
 /// Whether each batch of the backup's `vector` that `hub_vector` lacks is a client's push. Each entry of the tip log has

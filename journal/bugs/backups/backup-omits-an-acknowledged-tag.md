@@ -6,6 +6,9 @@
 
 **Fix.** A hub's status lists the branches and ledgers whose newest stored record it does not show yet. The backup waits until each serving hub shows those of its first status, and then pulls.
 
+The first version failed the command if a hub never showed them. A tester then found that one hung disk blocked every backup, so such a hub now counts as absent
+(`external_tools_show_that_a_backup_omits_a_hub_that_hangs_before_it_shows_a_record`).
+
 | Rejected | Why |
 |---|---|
 | Confirm the tips with the leader | A backup must work without one, and then the gap stays |

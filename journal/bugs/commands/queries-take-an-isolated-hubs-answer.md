@@ -13,6 +13,8 @@
 **Fix.** All in `ask_hubs_of`. It dials the leaf's hub first and the others in random order, the next after 350 ms of silence, and doubles that delay each time. It asks only a hub whose `/healthz` succeeds.
 If there is none, it takes another's answer and says that this may be outdated. Only hubs that were asked count against the limit of three, and `HubClient` has the command's deadline.
 
+The order was first random for each query, and a tester found that `log --cursor` then went to another hub than its first page. It is now fixed for each leaf (`leaf_without_a_preferred_hub_asks_the_same_one_each_time`).
+
 A header in each answer would save the round trip, but hubs of 0.6.0 would not send it, and an unhealthy hub would compute an answer that is dropped.
 
 **Cost.** One more round trip on the connection for each such query. A checkout by id, which is the handoff, makes none.

@@ -1,5 +1,6 @@
 //! Questions about the history that a scoped leaf lacks.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
@@ -44,18 +45,24 @@ pub(crate) fn resolve_without_leaf(
     if let Some(token) = &context.environment.token {
         config.token.clone_from(token);
     }
-    shuffle_hubs(&mut config, None);
+    shuffle_hubs(&mut config, None, rand::random::<u64>());
     Ok(ask_hubs_of(&config, context, HUB_TIMEOUT, |hub| {
         hub.resolve_revision(revision)
     })?
     .id)
 }
 
-/// Puts `current_hub` first, or else the preferred one. Hubs that fail together are often neighbours in the list.
-fn shuffle_hubs(config: &mut ClientConfig, current_hub: Option<String>) {
+/// Puts `current_hub` first, or else the preferred one. Hubs that fail together are often neighbours in the list, so the
+/// others follow in an order that `seed` gives.
+fn shuffle_hubs(config: &mut ClientConfig, current_hub: Option<String>, seed: impl Hash) {
     let first_hub = current_hub.or(config.preferred_hub.clone());
-    (config.hubs)
-        .sort_by_cached_key(|hub| (Some(&hub.name) != first_hub.as_ref(), rand::random::<u32>()));
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    config.hubs.sort_by_cached_key(|hub| {
+        (
+            Some(&hub.name) != first_hub.as_ref(),
+            hasher.hash_one((&seed, &hub.name)),
+        )
+    });
 }
 
 /// A connection to a hub, and whether that hub acknowledges pushes.
@@ -161,7 +168,8 @@ fn build_query_config(session: &Session, context: &Context) -> ApiResult<ClientC
 
 fn build_ordered_config(leaf: &Leaf) -> ApiResult<ClientConfig> {
     let mut config = leaf.node.get_config();
-    shuffle_hubs(&mut config, leaf.node.get_status()?.hub);
+    // A cursor of the timeline is valid only on the hub that gave it, so each of a leaf's queries has the same order.
+    shuffle_hubs(&mut config, leaf.node.get_status()?.hub, &leaf.directory);
     Ok(config)
 }
 

@@ -183,7 +183,12 @@ impl AdminChange {
                     "it is not signed with this cluster's admin key",
                 )
             })?;
-        let reader = &mut Reader::new(signed);
+        Self::decode_unverified(content)
+    }
+
+    /// Decodes the record without checking its signature, for a node that has it from a hub and lacks the key.
+    pub fn decode_unverified(content: &[u8]) -> Result<Self, FormatError> {
+        let reader = &mut Reader::new(&content[..content.len().saturating_sub(SIGNATURE_BYTES)]);
         let preamble: [u8; 3] = reader.read_array("magic number")?;
         if preamble != PREAMBLE {
             return Err(FormatError::UnsupportedVersion {

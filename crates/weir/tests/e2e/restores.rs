@@ -1,6 +1,7 @@
 //! A restore loses no listed hub's data, and makes no revoked or lost token or hub valid again.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::json;
 use weir_lib::{ErrorCode, HubClient};
@@ -213,6 +214,36 @@ fn external_tools_show_that_a_backup_of_slow_hubs_has_each_acknowledged_tag() {
         create_backup(&cluster).expect_success();
         assert_eq!(list_backup_tags(&cluster).last().unwrap(), tag);
     }
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_backup_omits_a_hub_that_hangs_before_it_shows_a_record() {
+    let (cluster, agent) = start_cluster(3);
+    let status = cluster.run_cluster_command(&["wait"]).expect_json();
+    let name = if status["consensus"]["leader"] == "hub-3" {
+        "hub-2"
+    } else {
+        "hub-3"
+    };
+    let has_unshown_record = || {
+        let status = cluster.connect_http(name).unwrap().get_status().unwrap();
+        !status.node.consensus.unwrap().unshown_records.is_empty()
+    };
+    // Only some of the hub's flushes are between storing a record and showing it.
+    for attempt in 0..64 {
+        let fault = format!("delay_enter=120s:when={}+", 2 + attempt % 8);
+        let _tracer = inject_fault(&cluster, name, "fdatasync", &fault);
+        std::thread::sleep(Duration::from_millis(300));
+        let tag = format!("v{attempt:02}");
+        agent.run_json(&["tag", &tag]);
+        std::thread::sleep(Duration::from_millis(300));
+        if has_unshown_record() {
+            create_backup(&cluster).expect_success();
+            return assert_eq!(list_backup_tags(&cluster).last(), Some(&tag));
+        }
+    }
+    panic!("no flush hung between the two stages");
 }
 
 #[test]

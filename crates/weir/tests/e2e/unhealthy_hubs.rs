@@ -8,8 +8,10 @@ use weir_sync::{NodeState, Removal};
 
 use crate::http::Api;
 use crate::restores::get_membership;
-use crate::support::proxy::{BLOCKED, Network};
-use crate::support::{Agent, Cluster, Signal, collect_field, get_string, wait_until};
+use crate::support::proxy::{BLOCKED, Network, Proxy};
+use crate::support::{
+    Agent, Cluster, CommandExt, Signal, build_command, collect_field, get_string, wait_until,
+};
 
 const SCOPED_OPTIONS: [&str; 4] = ["--branch=main", "--depth=1", "--no-daemon", "--hub=hub-1"];
 
@@ -75,6 +77,37 @@ fn query_without_a_daemon_passes_over_three_dead_hubs_and_a_paused_one() {
     let heads = reader.run_json(&["heads", "--open", "--path", "open", "--timeout", "5"]);
     assert_eq!(collect_field(&heads["leaves"], "id"), [task]);
     cluster.signal_hub("hub-1", Signal::CONT);
+}
+
+#[test]
+fn leaf_without_a_preferred_hub_asks_the_same_one_each_time() {
+    let cluster = Cluster::start(3);
+    let writer = cluster.clone_agent("writer", &["--no-daemon"]);
+    commit_file(&writer, "main", "base");
+    let mut config = cluster.load_client_config();
+    let proxies = Vec::from_iter(config.hubs.iter_mut().map(|hub| {
+        let proxy = Proxy::start(&hub.address);
+        hub.address.clone_from(&proxy.address);
+        proxy
+    }));
+    let path = cluster.get_root().join("proxies.toml");
+    config.save(&path).unwrap();
+    let reader = Agent::new(cluster.get_root().join("reader"), "reader");
+    build_command(["clone"])
+        .args([&path, &reader.directory])
+        .args(&SCOPED_OPTIONS[..3])
+        .run()
+        .expect_success();
+    let mut counts = [0; 3];
+    for _ in 0..24 {
+        let old_bytes = Vec::from_iter(proxies.iter().map(Proxy::count_reply_bytes));
+        reader.run_json(&["log", "--all", "--pushed-by", "default"]);
+        for (index, proxy) in proxies.iter().enumerate() {
+            counts[index] += usize::from(proxy.count_reply_bytes() > old_bytes[index]);
+        }
+    }
+    // A busy machine can make a query dial a second hub too.
+    assert!(counts.iter().any(|&count| count >= 20), "{counts:?}");
 }
 
 #[test]

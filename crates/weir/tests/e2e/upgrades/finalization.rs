@@ -8,6 +8,7 @@ use weir_node::{AdminConfig, NodeError, WireClient};
 use weir_sync::{AdminChange, AdminKey, Release};
 
 use super::{CURRENT_VERSION, PREVIOUS_VERSION, PreviousRelease};
+use crate::backups::{accept_epoch, create_backup, remove_disks, run_backup};
 use crate::support::hubs::{ChildProcess, block_on};
 use crate::support::{
     Cluster, CommandExt, Signal, build_command, collect_field, get_string, is_process_running,
@@ -261,6 +262,42 @@ fn a_new_cluster_is_finalized_also_after_a_rebuild_and_a_restore_and_refuses_a_l
             status.node.finalized == Some(true)
         });
     }
+}
+
+#[test]
+fn hubs_go_back_after_finalization_without_a_revoked_token_or_a_finalized_backup() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = previous.start_cluster();
+    let agent = previous.clone_agent(&cluster, "agent", &["--no-daemon"]);
+    agent.write_file("base", "base");
+    previous.run_json(&agent, &["commit", "-m", "Base", "--push"]);
+    (cluster.run_admin_command(&["token", "create", "leaked"])).expect_success();
+    create_backup(&cluster).expect_success();
+    upgrade_hubs(&cluster, &HUB_NAMES);
+    cluster.run_cluster_command(&["finalize"]).expect_success();
+    (cluster.run_admin_command(&["token", "revoke", "leaked"])).expect_success();
+    run_backup(&cluster, &["create", "cluster/client.toml", "finalized"]).expect_success();
+
+    remove_disks(&cluster, false);
+    run_backup(
+        &cluster,
+        &["restore", "backup", "--config", "cluster/hub-1.toml"],
+    )
+    .expect_success();
+    let _hubs =
+        HUB_NAMES.map(|name| ChildProcess::spawn(&mut previous.build_hub_command(&cluster, name)));
+    cluster.run_cluster_command(&["bootstrap"]).expect_success();
+    let tokens = cluster.run_admin_command(&["token", "list"]).expect_json()["tokens"].take();
+    let leaked = tokens
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|token| token["name"] == "leaked");
+    assert_eq!(leaked.unwrap()["state"], "revoked");
+    accept_epoch(&cluster, "finalized").expect_error(1, "invalid_state");
+    accept_epoch(&cluster, "backup").expect_success();
 }
 
 #[test]
