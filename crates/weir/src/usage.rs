@@ -15,7 +15,15 @@ pub(crate) fn report_usage(error: &clap::Error, command_line: &[OsString]) -> u8
         ErrorKind::UnknownArgument => error.get(ContextKind::InvalidArg),
         _ => None,
     };
-    let git_hint = unknown_word.and_then(|word| find_git_hint(&word.to_string()));
+    // The parser takes the remote of `push origin main` for an id.
+    let pushed_word = (command_line
+        .iter()
+        .skip_while(|word| *word != "push")
+        .nth(1))
+    .filter(|_| error.kind() == ErrorKind::MissingRequiredArgument);
+    let git_word = (unknown_word.map(ToString::to_string))
+        .or(pushed_word.map(|word| word.display().to_string()));
+    let git_hint = git_word.and_then(|word| find_git_hint(&word));
     if !error.use_stderr() || (format == ErrorFormat::Text && git_hint.is_none()) {
         let _ = error.print();
         return if error.use_stderr() {

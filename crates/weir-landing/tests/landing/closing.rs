@@ -425,6 +425,28 @@ fn open_source_is_closed_however_many_later_ones_are_closed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a landed source with a child stays unclosed")]
+fn source_with_a_child_is_closed_however_many_later_ones_are_closed() {
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source_ids = write_earlier_landings(&mut fixture, root, 1100);
+    fixture.commit("task-0", &source_ids[..1], &[("task", "second")]);
+    let build_closing = |fixture: &Fixture, id| {
+        let source = fixture.store.get_manifest_info(id).unwrap().unwrap();
+        build_closing_manifest(&source, true).unwrap()
+    };
+    for &id in &source_ids[1..] {
+        fixture.write_manifest(Vec::new(), build_closing(&fixture, id));
+    }
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    let closing_id = build_closing(&fixture, source_ids[0]).id();
+    assert!(
+        fixture.store.is_visible(closing_id).unwrap(),
+        "known issue: a landed source with a child stays unclosed"
+    );
+}
+
+#[test]
 fn repeated_landing_is_answered_while_a_new_leader_searches_for_open_heads() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     let [earlier, source] = ["a", "b"].map(|name| fixture.commit(name, &[root], &[(name, name)]));

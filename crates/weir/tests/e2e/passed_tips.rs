@@ -263,7 +263,8 @@ fn only_the_token_that_has_paused_a_branch_lands_until_it_is_resumed() {
             "--check",
             "unit",
         ]);
-        let monitor = api.with_authorization(&format!(
+        // A connection that was idle during the pause would be asked to repeat its request.
+        let monitor = Api::connect(&cluster, "hub-1").with_authorization(&format!(
             "Bearer {}",
             get_string(&token.expect_json(), "token")
         ));

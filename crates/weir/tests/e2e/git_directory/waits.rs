@@ -37,7 +37,7 @@ fn commit_ends_under_a_faked_later_clock() {
         .args(["-f", "+0", "printenv", "LD_PRELOAD"])
         .output()
     else {
-        return eprintln!("skipped: faketime is not installed");
+        return crate::support::report_skip("faketime is not installed");
     };
     let (cluster, _alice) = start_project();
     let bob = cluster.clone_agent("bob", &["--no-daemon"]);

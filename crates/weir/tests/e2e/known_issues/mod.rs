@@ -4,3 +4,4 @@
 mod git;
 mod mounts;
 mod sandboxes;
+mod timeouts;
