@@ -41,6 +41,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [idle-connections](design/idle-connections.md) | The packets that 30,000 identities cost a hub |
 | [leader-placement](design/leader-placement.md) | The leadership moves to a voter with better links |
 | [concurrent-position](design/concurrent-position.md) | The position file is synced while the log is |
+| [confined-closing](design/confined-closing.md) | When a confined token's landing closes another agent's head |
 | [landing-admission](design/landing-admission.md) | A task is admitted before its push |
 | [fairness](design/fairness.md) | Sharing a hub between clients |
 | [fan-out](design/fan-out.md) | Getting every push to 3,000 leaves |
@@ -117,19 +118,27 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [reclone](design/reclone.md) | Freeing a leaf's disk without eviction |
 | [sandbox-boundary](design/sandbox-boundary.md) | Two views of a sandbox's tree, threads that the kernel confines, and a budget for reading its `.git` |
 | [confined-tokens](design/confined-tokens.md) | Limits to branches and paths, and tokens that an issuer signs offline |
+| [cost-of-0.7.0](design/cost-of-0.7.0.md) | What the fixes of 0.7.0 cost the handoff |
+| [exact-mounted-files](design/exact-mounted-files.md) | Serving a mounted tree's files exactly |
+| [hub-admission](design/hub-admission.md) | A hub bounds its work for clients, and busy is not broken |
+| [leader-recovery](design/leader-recovery.md) | What a new leader must close |
+| [nearest-tag](design/nearest-tag.md) | A hub finds the tag that `git describe` names |
 | [tree-identities](design/tree-identities.md) | An outbox and connections for each tree's token |
 | [two-terabytes](design/two-terabytes.md) | What 2 TB of files showed: local copies, verification and the rebuild |
 | [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
 | [renames](design/renames.md) | Choosing among renames |
 | [repairing-main](design/repairing-main.md) | Finding and reverting the landings that break `main` |
+| [replacing-a-dead-mount](design/replacing-a-dead-mount.md) | Replacing the mount of a killed server |
 | [replication-design](design/replication-design.md) | How hubs replicate and acknowledge |
 | [resets-by-content](design/resets-by-content.md) | After a reset or during a merge, the state decides, and not who made it |
 | [restarted-voters](design/restarted-voters.md) | What a voter may do after a restart |
+| [restores-and-revocations](design/restores-and-revocations.md) | The cluster's directory remembers what a restore forgets |
 | [silent-voter](design/silent-voter.md) | Restarted hubs go on without one silent voter |
 | [retrying-commands](design/retrying-commands.md) | Making exit status 4 safe to retry |
 | [reverted-landings](design/reverted-landings.md) | Landing a fix of a reverted task |
 | [rollback-detection](design/rollback-detection.md) | Noticing that a hub was rolled back |
 | [rolling-upgrades](design/rolling-upgrades.md) | A release works beside the one before it until the cluster is finalized |
+| [sandbox-accounting](design/sandbox-accounting.md) | A leaf accounts for its sandboxes' writes |
 | [sandboxes](design/sandboxes.md) | Sandboxes without sockets, and read-only leaves |
 | [saved-tree-state](design/saved-tree-state.md) | A tree's state is one record in two slots |
 | [scoped-clones](design/scoped-clones.md) | A hub's CPU for a scoped clone |
@@ -147,6 +156,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [stale-leaves](design/stale-leaves.md) | A leaf that is far behind, and a clone that decodes once |
 | [stalls](design/stalls.md) | One stalled party must delay no other |
 | [store-index](design/store-index.md) | The index: checksummed sorted runs |
+| [stored-mainline-index](design/stored-mainline-index.md) | Ancestry at any age |
 | [synchronized-maintenance](design/synchronized-maintenance.md) | Every node doing its maintenance at once |
 | [ten-times-the-agents](design/ten-times-the-agents.md) | What one machine showed of 30,000 agents on 1,000 leaves |
 | [tip-log](design/tip-log.md) | The tip log: library, file, timers and rebuilds |
