@@ -4,11 +4,15 @@ use std::path::PathBuf;
 
 use weir_format::Id;
 use weir_node::LEAF_DIRECTORY;
-use weir_protocol::{LandingKind, LandingRequest};
+use weir_protocol::{BranchRequest, LandingKind, LandingRequest};
+use weir_sync::Request;
 
 use super::close::is_cancelled;
 use crate::leaf::{WithoutMajority, is_caused_by_exchange};
+use crate::text::format_count;
+use crate::tree_state::landing_log::find_status_on_hubs;
 use crate::tree_state::saved::{Durability, PendingCancellation, SavedTreeState};
+use crate::tree_state::unlanded::UnlandedCommit;
 use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
 
 /// How many closes on branches that the leaf took for unprotected are kept, in case that was outdated.
@@ -68,23 +72,77 @@ pub(super) fn record_cancellation(
     Ok(Some(cancellation))
 }
 
-/// Completes each of `cancellations` that is still pending, after a push.
+/// Returns whether neither the leaf nor a hub shows `closing_id`, as after a reclone and a restore of the hubs.
+/// Without a majority it returns false, since the hubs that do not answer may have it.
+pub(super) fn is_closing_lost(
+    closing_id: Id,
+    branch: &str,
+    session: &Session,
+    context: &Context,
+) -> ApiResult<bool> {
+    let leaf = session.leaf;
+    if leaf.queries.store().is_visible(closing_id)? || !leaf.is_protected(branch, context)? {
+        return Ok(false);
+    }
+    let commit = UnlandedCommit {
+        branch: branch.to_owned(),
+        id: closing_id,
+    };
+    let result = leaf
+        .run_request(Request::Branch(BranchRequest::ConfirmTips), context)
+        .and_then(|_| find_status_on_hubs(&commit, session, context));
+    match result {
+        Err(error) if is_caused_by_exchange(&error) => Err(error),
+        result => Ok(matches!(result, Ok(None))),
+    }
+}
+
+fn remove_cancellations(closing_ids: &[Id], session: &Session) -> ApiResult<()> {
+    SavedTreeState::update(
+        &get_state_directory(session),
+        Durability::Unsynced,
+        |state| {
+            (state.pending_cancellations).retain(|other| !closing_ids.contains(&other.closing_id));
+            Ok(())
+        },
+    )?;
+    Ok(())
+}
+
+/// Completes each of `cancellations` that is still pending, after a push. Fails once for those whose closing manifest is lost.
 pub(super) fn cancel_forks(
     cancellations: &[PendingCancellation],
     session: &Session,
     context: &Context,
 ) -> ApiResult<()> {
+    let (mut lost_ids, mut fork_ids) = (Vec::new(), Vec::new());
     for cancellation in cancellations {
-        if find_pending_closing(cancellation.fork_id, session)?.is_some()
-            && cancel_fork(cancellation, session, context)? == Some(false)
-        {
+        let (fork_id, closing_id) = (cancellation.fork_id, cancellation.closing_id);
+        if find_pending_closing(fork_id, session)?.is_none() {
+            continue;
+        }
+        if is_closing_lost(closing_id, &cancellation.branch, session, context)? {
+            lost_ids.push(closing_id);
+            fork_ids.push(fork_id);
+        } else if cancel_fork(cancellation, session, context)? == Some(false) {
             context.report_notice(&format!(
-                "{:.12} is closed, but it had already landed",
-                cancellation.fork_id
+                "{fork_id:.12} is closed, but it had already landed"
             ));
         }
     }
-    Ok(())
+    if lost_ids.is_empty() {
+        return Ok(());
+    }
+    remove_cancellations(&lost_ids, session)?;
+    let short_ids = Vec::from_iter(fork_ids.iter().map(|id| format!("{id:.12}")));
+    let message = format!(
+        "the hubs have lost the close of {} ({}), and a reclone has dropped this leaf's copy",
+        format_count(fork_ids.len(), "fork"),
+        short_ids.join(", ")
+    );
+    Err(ApiError::new(ErrorCode::HistoryMissing, message)
+        .with_hint("run `weir close ID --push` for each one that `weir heads --open --long` lists, and then `weir push`")
+        .with_detail("lost", lost_ids))
 }
 
 /// Has the leader order `cancellation`, whose closing manifest is pushed, and returns false if the fork has landed.
@@ -112,14 +170,7 @@ pub(super) fn cancel_fork(
     }
     let is_pending = |error: &ApiError| error.retryable || error.code == ErrorCode::Unauthenticated;
     if !result.as_ref().is_err_and(is_pending) {
-        SavedTreeState::update(
-            &get_state_directory(session),
-            Durability::Unsynced,
-            |state| {
-                (state.pending_cancellations).retain(|other| other.closing_id != closing_id);
-                Ok(())
-            },
-        )?;
+        remove_cancellations(&[closing_id], session)?;
     }
     result.or_else(|error| {
         if error.code == ErrorCode::Incompatible {

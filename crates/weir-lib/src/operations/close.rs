@@ -9,7 +9,9 @@ use weir_protocol::{LandingOutcome, RefusalReason};
 use weir_sync::is_landing_head;
 
 use super::branch::refresh_branch;
-use super::cancellation::{cancel_fork, find_pending_closing, record_cancellation};
+use super::cancellation::{
+    cancel_fork, find_pending_closing, is_closing_lost, record_cancellation,
+};
 use super::continuation::run_resumably;
 use super::land::build_refusal_error;
 use super::outcome::{CommitOutcome, CommitResult};
@@ -212,6 +214,7 @@ fn close_head(
     // A scoped leaf follows no closed head, so its new store lacks the result of an earlier attempt.
     if queries.store().is_scoped()
         && let Some(id) = find_pending_closing(revision.id, session)?
+        && !is_closing_lost(id, &branch, session, context)?
         && let Err(error) = session.leaf.wait_until_visible(id, context)
         && error.code != ErrorCode::NotFound
     {

@@ -159,7 +159,7 @@ fn list_outdated_logs(session: &Session, context: &Context) -> ApiResult<Vec<Out
 }
 
 /// Returns the status of `commit` on a hub, or `None` if none that answers shows it.
-fn find_status_on_hubs(
+pub(crate) fn find_status_on_hubs(
     commit: &UnlandedCommit,
     session: &Session,
     context: &Context,
