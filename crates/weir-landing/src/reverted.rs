@@ -3,16 +3,18 @@
 //! That work is in the merge base, so the merge would take only what the source added to it.
 
 use foldhash::HashSet;
-use weir_format::{Id, Manifest, escape_path};
+use weir_format::{Id, Manifest, ManifestHeader, escape_path};
 use weir_history::{History, HistoryError, Tree, UndoneQuery};
 use weir_protocol::RefusalReason;
 
 use crate::batch::Run;
 use crate::error::LandingError;
+use crate::job::JobContext;
 use crate::mainline::Divergence;
 
 /// `recent_trees` are those of a stored tip and of each later one.
 pub(crate) fn refuse_reverted_work(
+    context: &JobContext,
     history: &History,
     recent_trees: &[Tree],
     branch: &str,
@@ -24,7 +26,7 @@ pub(crate) fn refuse_reverted_work(
         add_continued_fast_forwards(history, &divergence.mainline_children, &mut landings)?;
     }
     if run.is_finalized_at_0_7 && divergence.commits[0].branch == branch {
-        add_named_landings(history, divergence, &mut landings)?;
+        add_named_landings(context, history, divergence, &mut landings)?;
     }
     if landings.is_empty() {
         return Ok(());
@@ -94,6 +96,7 @@ fn add_continued_fast_forwards(
 
 /// Appends the earlier landings of the tree that made the source, newest first. Each of its commits names the last one.
 fn add_named_landings(
+    context: &JobContext,
     history: &History,
     divergence: &Divergence,
     landings: &mut Vec<Id>,
@@ -105,7 +108,9 @@ fn add_named_landings(
         .chain(&divergence.mainline_children)
     {
         let mut commit = history.read_manifest(id)?;
-        while let Some(landing_id) = find_continued_landing(history, &commit)?
+        let branch = commit.header().branch.clone();
+        let mut previous_tip = None;
+        while let Some(landing_id) = find_continued_landing(context, history, commit, previous_tip)?
             && seen_ids.insert(landing_id)
         {
             // A client writes that id, and a restore may have lost the landing.
@@ -115,16 +120,14 @@ fn add_named_landings(
             };
             let header = landing.header();
             // A root has no landing to revert.
-            let Some(&last_parent) = header
-                .parents
-                .last()
-                .filter(|_| header.branch == commit.header().branch)
+            let Some(&last_parent) = header.parents.last().filter(|_| header.branch == branch)
             else {
                 break;
             };
             if !listed_ids.contains(&landing_id) {
                 landings.push(landing_id);
             }
+            previous_tip = history.find_first_parent(header)?;
             commit = match header.get_landing_term() {
                 Some(_) => history.read_manifest(last_parent)?,
                 None => landing,
@@ -134,25 +137,73 @@ fn add_named_landings(
     Ok(())
 }
 
-/// Returns the landing that `commit` names. A clean merge is the same on every leaf, so it stands for its only parent that is no landing.
+/// Returns the landing that `commit` names, which landed on `previous_tip` if that is known. A clean merge is the same on
+/// every leaf, so it names none: its parent that was no tip stands for it, and for a commit that its tree has made on it.
 fn find_continued_landing(
+    context: &JobContext,
     history: &History,
-    commit: &Manifest,
+    mut commit: Manifest,
+    previous_tip: Option<Id>,
 ) -> Result<Option<Id>, HistoryError> {
-    let header = commit.header();
-    let landing_id = header.get_continued_landing();
-    let (None, &[first_id, second_id]) = (landing_id, &header.parents[..]) else {
-        return Ok(landing_id);
+    loop {
+        let header = commit.header();
+        if let Some(landing_id) = header.get_continued_landing() {
+            return Ok(Some(landing_id));
+        }
+        let fork_id = match header.parents[..] {
+            [parent_id] => {
+                let parent = history.read_manifest(parent_id)?;
+                // Only a merge whose first parent was no tip cannot be a tip itself, at which any tree may start.
+                find_merged_fork(context, history, parent.header(), previous_tip)?
+                    .filter(|&id| id == parent.header().parents[0])
+            }
+            _ => find_merged_fork(context, history, header, previous_tip)?,
+        };
+        let Some(fork_id) = fork_id else {
+            return Ok(None);
+        };
+        let fork = history.read_manifest(fork_id)?;
+        if fork.header().branch != header.branch {
+            return Ok(None);
+        }
+        commit = fork;
+    }
+}
+
+/// Returns the parent of `merge` that was no tip up to `previous_tip`, or the first if neither was. Returns `None` for a
+/// landing, a manifest that is no merge, and where it cannot tell.
+fn find_merged_fork(
+    context: &JobContext,
+    history: &History,
+    merge: &ManifestHeader,
+    previous_tip: Option<Id>,
+) -> Result<Option<Id>, HistoryError> {
+    if merge.parents.len() != 2 || merge.get_landing_term().is_some() {
+        return Ok(None);
+    }
+    let parent_ids = history.order_parents(merge)?;
+    let (first_id, second_id) = (parent_ids[0], parent_ids[1]);
+    let is_landing = |id| -> Result<bool, HistoryError> {
+        let manifest = history.read_manifest(id)?;
+        Ok(manifest.header().get_landing_term().is_some())
     };
-    let [first, second] = [
-        history.read_manifest(first_id)?,
-        history.read_manifest(second_id)?,
-    ];
-    Ok(
-        match [&first, &second].map(|parent| parent.header().get_landing_term().is_some()) {
-            [false, true] => first.header().get_continued_landing(),
-            [true, false] => second.header().get_continued_landing(),
-            _ => None,
-        },
-    )
+    match (is_landing(first_id)?, is_landing(second_id)?) {
+        (false, true) => return Ok(Some(first_id)),
+        (true, false) => return Ok(Some(second_id)),
+        (false, false) if previous_tip.is_some() => {}
+        _ => return Ok(None),
+    }
+    // A fast-forwarded tip has no mark, so only the mainline tells it from a fork.
+    let first_generation = context.read_info(first_id)?.generation;
+    let mut tip = previous_tip;
+    while let Some(tip_id) = tip
+        && tip_id != second_id
+        && context.read_info(tip_id)?.generation >= first_generation
+    {
+        if tip_id == first_id {
+            return Ok(Some(second_id));
+        }
+        tip = history.find_first_parent(history.read_manifest(tip_id)?.header())?;
+    }
+    Ok(Some(first_id))
 }

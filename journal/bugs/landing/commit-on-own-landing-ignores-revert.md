@@ -10,6 +10,6 @@
 
 Reusing the flag `continues` was rejected on paper: after `already_landed` the tree is at a later tip, which is another agent's work.
 
-**Cost.** About 50 bytes in such a commit, and one symlink for each landing. The check is linear in the landings that a tree has made on the branch since it last checked out another tip, as it is for a task. A clean merge has no extension, since it is the same on every leaf; the chain ends at one whose other parent is a fast-forwarded tip.
+**Cost.** About 50 bytes in such a commit, and one symlink for each landing. The check is linear in the landings that a tree has made on the branch since it last checked out another tip, as it is for a task. A clean merge has no extension, since it is the same on every leaf; the chain [follows its parent that was no tip](merge-hides-reverted-landing.md).
 
 **Test.** `e2e/landing_rules/own_landings.rs`, and `landing_by_push_counts_after_a_later_one_has_moved_the_tree`.

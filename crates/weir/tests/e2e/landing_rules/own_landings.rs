@@ -1,7 +1,7 @@
 //! A commit on a protected branch is checked against the earlier landings of its tree.
 
 use super::commit_file;
-use crate::landing::{land_task, list_main_files, start_repository};
+use crate::landing::{commit_task, land_task, list_main_files, start_repository};
 use crate::support::{Agent, Cluster, get_string};
 
 pub(super) fn revert_landing(agent: &Agent, landing_id: &str) {
@@ -66,4 +66,59 @@ fn landing_of_a_task_counts_although_the_tree_moved_to_a_later_tip() {
     assert_eq!(agent.run_json(&["land"])["already_landed"], true);
     revert_landing(&other, &landing_id);
     assert_landing_is_refused(&agent, "first");
+}
+
+#[test]
+fn merges_of_fast_forwarded_tips_hide_no_earlier_landing() {
+    for has_later_commit in [false, true] {
+        let cluster = Cluster::start(2);
+        let other = start_repository(&cluster);
+        let agent = cluster.clone_agent("agent", &[]);
+        let fast_forward_tip = |path: &str| {
+            other.run_json(&["pull"]);
+            other.run_json(&["checkout", "main"]);
+            let id = commit_file(&other, path);
+            assert_eq!(other.run_json(&["land"])["id"], id);
+        };
+        fast_forward_tip("before");
+        commit_file(&agent, "library");
+        let landing_id = get_string(&agent.run_json(&["land"]), "id");
+        commit_file(&agent, "notes");
+        for path in ["first-tip", "second-tip"] {
+            fast_forward_tip(path);
+            agent.run_json(&["pull"]);
+            agent.run_json(&["merge", "main"]);
+        }
+        if has_later_commit {
+            commit_file(&agent, "later");
+        }
+        agent.run_json(&["land"]);
+        let bystander = cluster.clone_agent("bystander", &[]);
+        revert_landing(&other, &landing_id);
+        commit_file(&bystander, "unrelated");
+        bystander.run_json(&["land"]);
+        assert_landing_is_refused(&agent, "library");
+    }
+}
+
+/// A clean merge names no landing, and here neither of its parents is the tree's commit.
+#[test]
+#[should_panic(expected = "the commit has landed without the library")]
+fn merge_of_a_task_into_the_trees_landing_hides_no_earlier_landing() {
+    let cluster = Cluster::start(2);
+    let other = start_repository(&cluster);
+    let agent = cluster.clone_agent("agent", &[]);
+    land_task(&other, "before", "other", "text");
+    commit_file(&agent, "library");
+    let landing_id = get_string(&agent.run_json(&["land"]), "id");
+    let task_id = commit_task(&other, "task", "task", "text");
+    agent.run_json(&["merge", &task_id, "--land"]);
+    revert_landing(&other, &landing_id);
+    commit_file(&agent, "dependent");
+    let outcome = agent.try_json(&["land"]);
+    assert_ne!(
+        outcome.exit_status,
+        Some(0),
+        "the commit has landed without the library"
+    );
 }
