@@ -24,10 +24,21 @@ A daemon holds the token in memory, and writes it again after the next command, 
 A token file that may not be read counts as absent. At first it failed every command, even a query or one with `WEIR_TOKEN`.
 
 That left the token of a `--no-git` tree, and every sandbox's, to a tool that skips only the root's `.git`. The user's state directory still loses for the reasons above.
-Those files are now empty, and an extended attribute holds the token. It moves and is copied with the tree, ends with it, and needs the file's read permission, while `zip`, GNU `tar` and `grep` do not see it.
+An extended attribute of those files now holds the token. It moves and is copied with the tree, ends with it, and needs the file's read permission, while `zip`, GNU `tar` and `grep` do not see it.
 A file's content wins over its attribute, and is moved there when the leaf opens. That migrates 0.6.0's leaves, and is the fallback on a file system without attributes.
 
-**Left:** an archiver that stores attributes, as `bsdtar` does by default. Archives still include the store.
+With the attribute alone, `cp -r` lost the token, and `mv` to a file system without attributes silently deleted its only copy. Options, none timed:
+
+| Option | |
+|---|---|
+| A better error only | `mv` still destroys the token |
+| A second copy in the user's state directory | A deleted tree leaves its token behind |
+| The token as the name of a socket, which `mv` recreates and `tar` skips | `find`, and the warning of `tar`, print it |
+| The content is the token under ChaCha20-Poly1305, with one key for each user in the state directory (chosen) | Every copy works for that user, an archive is useless to others, and only the key outlives a tree |
+
+The attribute stays, for other users and for containers without that key. No key is used that is inside the tree, or that another user owns or may read.
+
+**Left:** a copy without the attribute, for a user without the key, needs its tokens again. An archive of both the tree and the state directory has the token. So has that of an archiver that stores attributes, as `bsdtar` does by default. Archives still include the store.
 
 ## The replaced log
 

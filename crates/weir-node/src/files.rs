@@ -11,8 +11,7 @@ use weir_os::files::{create_directory, replace_file, sync_directory};
 
 use crate::error::{IoContext, NodeError};
 
-const SECRET_ATTRIBUTE: &str = "user.weir.token";
-const MAX_ATTRIBUTE_BYTES: usize = 65536;
+pub(crate) const MAX_ATTRIBUTE_BYTES: usize = 65536;
 
 /// Replaces `path` with `content` and mode 0600. Returns after the file and its directory entry are
 /// fsynced; a crash leaves either the old or the new content.
@@ -20,56 +19,6 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<(), NodeError> 
     replace_private_file(path, |file| file.write_all(content))
         .and_then(|()| sync_parent_directory(path))
         .with_operation(|| format!("write {}", path.display()))
-}
-
-/// As [`write_private_file`], for a token in a directory that may be archived. The file stays empty, and an extended
-/// attribute holds `secret`, unless the file system has none (journal/design/token-location.md).
-pub fn write_secret_file(path: &Path, secret: &str) -> Result<(), NodeError> {
-    replace_private_file(path, |file| {
-        fsetxattr(
-            &*file,
-            SECRET_ATTRIBUTE,
-            secret.as_bytes(),
-            XattrFlags::empty(),
-        )
-        .or_else(|_| writeln!(file, "{secret}"))
-    })
-    .and_then(|()| sync_parent_directory(path))
-    .with_operation(|| format!("write {}", path.display()))
-}
-
-/// Returns the content of the file at `path`, or else its attribute of [`write_secret_file`]. A copy may have neither.
-pub fn read_secret_file(path: &Path) -> io::Result<String> {
-    let mut content = std::fs::read(path)?;
-    if content.is_empty() {
-        content.resize(MAX_ATTRIBUTE_BYTES, 0);
-        let length = match getxattr(path, SECRET_ATTRIBUTE, &mut content[..]) {
-            Err(Errno::NODATA | Errno::NOTSUP) => 0,
-            length => length?,
-        };
-        content.truncate(length);
-    }
-    Ok(String::from_utf8_lossy(&content).trim().to_owned())
-}
-
-/// Moves the content of the file at `path` into its attribute of [`write_secret_file`], if this process can.
-pub fn hide_secret_file(path: &Path) {
-    let hide = || -> io::Result<()> {
-        if path.metadata()?.len() > 0 {
-            let file = File::options().write(true).open(path)?;
-            fsetxattr(
-                &file,
-                SECRET_ATTRIBUTE,
-                read_secret_file(path)?.as_bytes(),
-                XattrFlags::empty(),
-            )?;
-            file.sync_all()?;
-            file.set_len(0)?;
-        }
-        Ok(())
-    };
-    // The content goes on being used.
-    let _ = hide();
 }
 
 /// As [`write_private_file`], for an existing file, whose owner and permissions are kept. It follows a symlink.

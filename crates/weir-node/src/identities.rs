@@ -16,9 +16,8 @@ use weir_sync::{Identity, IdentityStatus, Request, Response};
 use crate::LeafHandle;
 use crate::driver::{DriverHandle, PendingRequest};
 use crate::error::{IoContext, NodeError};
-use crate::files::{
-    create_private_directory, hide_secret_file, read_secret_file, write_secret_file,
-};
+use crate::files::create_private_directory;
+use crate::secret_files::{hide_secret_file, read_secret_file, write_secret_file};
 
 /// Has a file for each identity, named by its number. Archivers and searches skip a directory called `.git`.
 const TOKEN_DIRECTORY: &str = "identities/.git";

@@ -22,6 +22,7 @@ mod identities;
 mod leaf;
 mod metrics;
 pub mod provision;
+mod secret_files;
 mod storage;
 mod store_replacement;
 mod tcp;
@@ -37,11 +38,12 @@ pub use config::{
 pub use driver::frame_memory;
 pub use driver::{PendingRequest, StopReason, get_unix_time};
 pub use error::{IoContext, NodeError};
-pub use files::{hide_secret_file, read_secret_file, write_private_file, write_secret_file};
+pub use files::write_private_file;
 pub use hub::{
     DeferredLandings, HttpHandler, HubHandle, RecentRequests, TIP_LOG_DIRECTORY, run_hub,
     select_landing_sources,
 };
 pub use leaf::{Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
+pub use secret_files::{hide_secret_file, read_secret_file, write_secret_file};
 pub use storage::lock_directory;
 pub use store_replacement::{locate_leaf_store, replace_leaf_store};

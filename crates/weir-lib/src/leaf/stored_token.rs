@@ -119,6 +119,16 @@ impl StoredToken {
         self.move_token()
     }
 
+    /// Returns why the leaf in `leaf_directory` may have no token.
+    pub(crate) fn describe_absence(leaf_directory: &Path) -> &'static str {
+        match read_secret_file(&leaf_directory.join(FALLBACK_TOKEN_FILE)) {
+            Ok(secret) if secret.is_empty() => {
+                "since its token file was copied or moved without its extended attribute, and this user lacks the key to its content"
+            }
+            _ => "as when its .git is deleted or unreadable",
+        }
+    }
+
     fn get_git_path(&self) -> PathBuf {
         self.leaf_directory.with_file_name(GIT_TOKEN_FILE)
     }

@@ -414,8 +414,9 @@ impl Leaf {
         let is_replaced = |stored: StoredToken| stored.secret.is_some_and(|secret| secret != token);
         if token.is_empty() && error.code == ErrorCode::Unauthenticated {
             return error.with_hint(format!(
-                "this leaf has no token, as when its .git is deleted or unreadable; set WEIR_TOKEN, or add the line `token = \"…\"` \
+                "this leaf has no token, {}; set WEIR_TOKEN, or add the line `token = \"…\"` \
                  of client.toml at the top of {}; then run `weir daemon stop`",
+                StoredToken::describe_absence(&self.directory),
                 config_path.display()
             ));
         }

@@ -177,3 +177,40 @@ fn commit_is_not_reported_durable_in_a_log_file_that_was_replaced() {
     let reader = cluster.clone_agent("reader", &[]);
     assert_eq!(reader.read_file("file"), "third");
 }
+
+#[test]
+fn copy_without_attributes_has_the_token_only_for_the_user_with_the_key() {
+    let cluster = Cluster::start(2);
+    let run_as = |user: &str, agent: &Agent, name: &str| {
+        (agent.build_command(&["--json", name]))
+            .env("XDG_STATE_HOME", cluster.get_root().join(user))
+            .run()
+    };
+    let copy_tree = |source: &Agent, name: &str| {
+        let copy = Agent::new(cluster.get_root().join(name), name);
+        let mut command = Command::new("cp");
+        command.arg("-r").args([&source.directory, &copy.directory]);
+        command.run().expect_success();
+        copy
+    };
+    let original = cluster.clone_agent("original", &["--no-git", "--no-daemon"]);
+    run_as("owner", &original, "pull").expect_json();
+    let copy = copy_tree(&original, "copy");
+    assert_eq!(list_token_files(&cluster, &copy, "--text"), "");
+
+    let error = run_as("other", &copy, "pull").expect_error(1, "unauthenticated");
+    let hint = get_string(&error, "hint");
+    assert!(hint.contains("without its extended attribute"), "{hint}");
+    run_as("owner", &copy, "pull").expect_json();
+    // That command has restored the attribute.
+    run_as("other", &copy, "pull").expect_json();
+
+    let copy = copy_tree(&original, "second-copy");
+    let line = format!("token = \"{}\"\n", cluster.read_client_setting("token"));
+    let config = line + &copy.read_file(".weir/config.toml");
+    copy.write_file(".weir/config.toml", config);
+    for _ in 0..2 {
+        run_as("other", &copy, "pull").expect_json();
+    }
+    assert_eq!(list_token_files(&cluster, &copy, "--text"), "");
+}
