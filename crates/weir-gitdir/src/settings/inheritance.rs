@@ -18,7 +18,7 @@ use crate::error::convert_error;
 use crate::files::copy_file;
 use crate::input::add_path;
 
-/// Treader entries describe one repository's storage and refs.
+/// Their entries describe one repository's storage and refs.
 const PRIVATE_SECTIONS: [&str; 6] = [
     "branch",
     "core",

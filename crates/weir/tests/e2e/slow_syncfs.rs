@@ -34,7 +34,7 @@ fn external_tools_show_that_a_large_checkout_frees_the_leaf_beside_a_slow_syncfs
     let author = cluster.clone_agent("author", &[]);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     for index in 0..200 {
-        author.write_file(&format!("file-{index}"), "content");
+        author.write_file(format!("file-{index}"), "content");
     }
     let id = author.commit_and_push("Add files");
     check_leaf_is_freed(&cluster, &agent, &["checkout", &id]);

@@ -719,7 +719,15 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
     let pid = leaf.get_daemon_pid().unwrap().to_string();
     let _tracer = crate::support::hubs::ChildProcess::spawn(
         Command::new("strace")
-            .args(["-f", "-y", "-e", "trace=fsync,fdatasync", "-p", &pid, "-o"])
+            .args([
+                "-f",
+                "-y",
+                "-e",
+                "trace=fsync,fdatasync,/^rename",
+                "-p",
+                &pid,
+                "-o",
+            ])
             .arg(&trace_path),
     );
     wait_until("strace has attached to every thread", || {
@@ -735,7 +743,18 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
     let old_length = fs::read_to_string(&trace_path).unwrap().len();
     leaf.commit_and_push("Push");
     let trace = fs::read_to_string(&trace_path).unwrap();
-    let is_synced = ["/git/config>", "/.weir/state/"].map(|path| trace.contains(path));
+    let is_config_synced = trace
+        .split_once("/git/config\"")
+        .is_some_and(|(before, after)| {
+            let mut calls = before
+                .lines()
+                .rev()
+                .skip(1)
+                .filter(|line| line.contains("/git/weir/new-file"));
+            calls.next().is_some_and(|line| line.contains("fdatasync("))
+                && after.contains("/.weir/git>")
+        });
+    let is_synced = [is_config_synced, trace.contains("/.weir/state/")];
     leaf.run_json(&["worktree", "remove", "../new"]);
     assert_eq!(is_synced, [true, true], "{trace}");
     let marker_directory = format!("<{}/.weir>", leaf.directory.display());
