@@ -6,6 +6,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [design/](design) has one entry for each design decision. A rule that closes a class of bugs is one.
 - [bugs/](bugs) has one entry for each single bug, by area. The file's name states the bug. A case that an entry calls open
   may have been closed since: the open ones are the [known issues](../README.md#known-issues) and the [limits](../docs/reference/limits.md).
+- [open-leads.md](open-leads.md) has the suspected bugs that nobody has reproduced or fixed.
 
 ## Design entries
 
