@@ -30,6 +30,8 @@ pub(crate) struct SandboxPush {
     failures: BTreeMap<Identity, FailedOutbox>,
     /// The commits that the hubs have lost, and whose tokens have been deleted with their trees.
     orphaned_ids: BTreeSet<Id>,
+    /// The commits of present trees that no hub shows, and that their outboxes have dropped since the hubs lack their history.
+    unresolvable_ids: BTreeMap<Identity, BTreeSet<Id>>,
 }
 
 struct FailedOutbox {
@@ -41,8 +43,11 @@ struct FailedOutbox {
 
 /// Returns the durable commits of the identity of `node` that the hubs have not acknowledged.
 pub(crate) fn list_unacknowledged_commits(node: &LeafHandle) -> ApiResult<Vec<Id>> {
-    let mut request = node.begin_request(Request::ListUnacknowledgedCommits);
-    match request.wait(DEFAULT_TIMEOUT)? {
+    request_commits(node, Request::ListUnacknowledgedCommits)
+}
+
+fn request_commits(node: &LeafHandle, request: Request) -> ApiResult<Vec<Id>> {
+    match node.begin_request(request).wait(DEFAULT_TIMEOUT)? {
         Response::Commits(ids) => Ok(ids),
         response => unreachable!("a request for commits was answered with {response:?}"),
     }
@@ -116,6 +121,19 @@ impl Leaf {
                 .iter()
                 .any(|node| node.get_identity() == identity)
         });
+        // An outbox that has dropped a commit as unresolvable reports success without it.
+        for node in &live_identities {
+            if pushed_identities.contains(&node.get_identity()) {
+                let dropped_ids = match request_commits(node, Request::ListUnresolvableCommits) {
+                    // The identity has been removed since it was listed.
+                    Err(error) if error.code == ErrorCode::InvalidInput => continue,
+                    result => result?,
+                };
+                if dropped_ids.iter().any(|id| absent_ids.contains(id)) {
+                    pushed_identities.remove(&node.get_identity());
+                }
+            }
+        }
         commits.retain(|commit| {
             !commit
                 .owner
@@ -147,7 +165,12 @@ impl Leaf {
                 push.failures.insert(identity, failure);
             }
         }
-        push.orphaned_ids = commits.iter().map(|commit| commit.id).collect();
+        for commit in commits {
+            match (commit.owner).filter(|&owner| self.sandboxes.find_by_identity(owner).is_some()) {
+                Some(owner) => (push.unresolvable_ids.entry(owner).or_default()).insert(commit.id),
+                None => push.orphaned_ids.insert(commit.id),
+            };
+        }
         let lost_count = absent_ids.difference(&outbox_ids).count() as u64;
         (self.sandboxes.lost_commit_count).store(lost_count, Ordering::Relaxed);
         Ok(push)
@@ -240,6 +263,15 @@ impl SandboxPush {
             ));
             ids.extend(&failure.ids);
         }
+        for (&identity, unresolvable_ids) in &self.unresolvable_ids {
+            causes.push(format!(
+                "{} of {} (the hubs have lost their history)",
+                format_ids(unresolvable_ids),
+                leaf.describe_owner(identity)
+            ));
+            ids.extend(unresolvable_ids);
+        }
+        let has_unresolvable_commit = !self.unresolvable_ids.is_empty();
         if causes.is_empty() {
             return Ok(());
         } else if causes.len() > MAX_NAMED_COUNT {
@@ -251,7 +283,8 @@ impl SandboxPush {
         }
         let hints = [
             has_live_tree.then_some("give a tree another token with `weir worktree set-token DIR --token-file FILE`"),
-            has_removed_tree.then_some(
+            has_unresolvable_commit.then_some("run `weir push` in a leaf that has the lost history, or remove the tree with `weir worktree remove DIR`"),
+            (has_removed_tree || has_unresolvable_commit).then_some(
                 "send the commits of removed trees with `weir push --token-file FILE [ID]...`, or delete them with `weir reclone --discard-removed`",
             ),
         ];

@@ -1,7 +1,7 @@
 //! The requests that wait for a manifest which is only in another identity's outbox (I16).
 //!
-//! Its acknowledgement may have been lost, and its token revoked since. So the leaf also asks its hub, and a full
-//! replica does so without a request too, since its digest leaves those manifests out.
+//! Its acknowledgement may have been lost, and its token revoked since. So the leaf also asks its hub, even without a
+//! request: a withheld close closes no head, and a full replica's digest leaves those manifests out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +20,8 @@ pub(super) struct WithheldManifests {
     /// The request id and the manifests of the last query.
     query: Option<(u64, Vec<Id>)>,
     next_query_time: Time,
+    /// The connection of the last query about all withheld manifests.
+    queried_connection: Option<ConnectionId>,
 }
 
 impl WithheldManifests {
@@ -44,10 +46,10 @@ impl WithheldManifests {
         let mut ids = Vec::new();
         if !self.waiters.is_empty() && replica.now >= self.next_query_time {
             ids.extend(self.waiters.values().map(|&(_, id)| id));
-        } else if !replica.is_scoped()
-            && replica.now >= self.next_query_time + replica.tuning.digest_interval
+        } else if self.queried_connection != Some(connection)
+            || replica.now >= self.next_query_time + replica.tuning.digest_interval
         {
-            self.next_query_time = replica.now;
+            (self.next_query_time, self.queried_connection) = (replica.now, Some(connection));
             ids = replica.shared.list_withheld_manifests(Identity::LEAF);
         }
         if !ids.is_empty() {

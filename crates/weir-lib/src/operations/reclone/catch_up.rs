@@ -89,9 +89,18 @@ impl CatchUp {
             context,
         )?;
         let mut sandbox_commits = list_sandbox_commits(old_store)?;
-        sandbox_commits
-            .retain(|commit| !is_discarded(commit.owner) && !unpushed.contains(commit.id));
-        unpushed.add_lost_manifests(&sandbox_commits, old_leaf, context)?;
+        sandbox_commits.retain(|commit| !unpushed.contains(commit.id));
+        let discarded_commits =
+            Vec::from_iter(sandbox_commits.extract_if(.., |commit| is_discarded(commit.owner)));
+        unpushed.add_lost_manifests(&sandbox_commits, &discarded_commits, old_leaf, context)?;
+        if !old_store.is_scoped() {
+            // A later reclone must not push those that the new store shows under the leaf's token.
+            let commits = discarded_commits.iter();
+            sandbox_commits.extend(commits.map(|commit| SandboxCommit {
+                id: commit.id,
+                owner: None,
+            }));
+        }
         for rule in list_scope_rules(old_leaf)?.into_iter().skip(1) {
             if !self.repeated_rules.contains(&rule) {
                 repeat_widening(new_leaf, old_store, rule.clone(), context)?;
@@ -125,7 +134,7 @@ impl CatchUp {
                 .collect(),
             ..RetainedSet::default()
         };
-        pull_until_current(new_leaf, old_leaf, context)?;
+        pull_until_current(new_leaf, old_leaf, &unpushed, context)?;
         let lost_ids = fetch_retained_manifests(&retained, new_leaf, old_leaf, context)?;
         for (root, base, parents) in retained.merges {
             if !parents.iter().chain(&base).any(|id| lost_ids.contains(id)) {
@@ -218,14 +227,22 @@ fn fetch_retained_manifest(
 }
 
 /// Whether `new_store` shows every manifest that `old_leaf` showed up to `last_ordinal`, apart from those in other tokens'
-/// outboxes.
-fn has_every_manifest(new_store: &Store, old_leaf: &Leaf, last_ordinal: u64) -> ApiResult<bool> {
+/// outboxes and the lost ones of `unpushed`.
+fn has_every_manifest(
+    new_store: &Store,
+    old_leaf: &Leaf,
+    last_ordinal: u64,
+    unpushed: &UnpushedWrites,
+) -> ApiResult<bool> {
     let old_store = old_leaf.node.store();
     const PAGE_SIZE: usize = 4096;
     let mut end = last_ordinal + 1;
     while end > 1 {
         for info in old_store.list_timeline_before(end, PAGE_SIZE)? {
-            if !new_store.is_visible(info.id)? && !old_leaf.is_withheld(info.id) {
+            if !new_store.is_visible(info.id)?
+                && !old_leaf.is_withheld(info.id)
+                && !unpushed.is_lost(info.id)
+            {
                 return Ok(false);
             }
         }
@@ -235,7 +252,12 @@ fn has_every_manifest(new_store: &Store, old_leaf: &Leaf, last_ordinal: u64) -> 
 }
 
 /// Pulls, and fails unless `new_leaf` has then reached the tips and the feed of `old_leaf`.
-fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> ApiResult<()> {
+fn pull_until_current(
+    new_leaf: &Leaf,
+    old_leaf: &Leaf,
+    unpushed: &UnpushedWrites,
+    context: &Context,
+) -> ApiResult<()> {
     let old_records = list_branch_records(old_leaf.node.store())?;
     let old_visible_count = old_leaf.node.store().get_visible_count();
     let old_vector = old_leaf.node.store().get_vector();
@@ -243,10 +265,10 @@ fn pull_until_current(new_leaf: &Leaf, old_leaf: &Leaf, context: &Context) -> Ap
     let store = new_leaf.node.store();
     // Hubs that were restored from a backup get the later manifests back, but in other batches.
     let mut is_current = store.get_vector().includes(&old_vector)
-        || has_every_manifest(store, old_leaf, old_visible_count)?;
+        || has_every_manifest(store, old_leaf, old_visible_count, unpushed)?;
     if !is_current && !store.is_scoped() {
-        push_lost_manifests(new_leaf, old_leaf, old_visible_count, context)?;
-        is_current = has_every_manifest(store, old_leaf, old_visible_count)?;
+        push_lost_manifests(new_leaf, old_leaf, old_visible_count, unpushed, context)?;
+        is_current = has_every_manifest(store, old_leaf, old_visible_count, unpushed)?;
     }
     // An interrupted reclone may have copied manifests, and not pushed them.
     if !list_unpushed_manifests(new_leaf)?.is_empty() {

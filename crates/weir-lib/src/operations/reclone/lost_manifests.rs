@@ -7,7 +7,9 @@ use std::collections::HashSet;
 use weir_format::{Kind, Record, Reference};
 use weir_history::RecordSink;
 use weir_store::{Presence, Store};
+use weir_sync::list_sandbox_commits;
 
+use super::unpushed_writes::UnpushedWrites;
 use crate::history::hub_queries::{HUB_TIMEOUT, ask_hubs};
 use crate::operations::tag::REPEATED_PUSH_DELAY;
 use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, Session};
@@ -15,11 +17,13 @@ use crate::{ApiError, ApiResult, Context, ErrorCode, HubClient, Leaf, Session};
 const PAGE_SIZE: usize = 256;
 
 /// Pushes the manifests that `old_leaf` showed up to `last_ordinal` and that `new_leaf` cannot pull. They pass through
-/// the new outbox, so that a refusal leaves the old store as it was.
+/// the new outbox, so that a refusal leaves the old store as it was. The lost ones of `unpushed` are left out, since the
+/// leaf's token must not push a sandbox's commit (I16).
 pub(super) fn push_lost_manifests(
     new_leaf: &Leaf,
     old_leaf: &Leaf,
     last_ordinal: u64,
+    unpushed: &UnpushedWrites,
     context: &Context,
 ) -> ApiResult<()> {
     if context.get_timeout() <= REPEATED_PUSH_DELAY {
@@ -29,13 +33,21 @@ pub(super) fn push_lost_manifests(
     new_leaf.pull(context, || Ok(()))?;
     let old_store = old_leaf.node.store();
     let session = Session::new(new_leaf, &new_leaf.directory);
+    let sandbox_commits = list_sandbox_commits(old_store)?;
+    let sandbox_ids = HashSet::<_>::from_iter(sandbox_commits.iter().map(|commit| commit.id));
     for ordinal in (0..last_ordinal).step_by(PAGE_SIZE) {
         let mut visited = HashSet::new();
         for info in old_store.list_timeline_after(ordinal, PAGE_SIZE)? {
             if info.ordinal <= last_ordinal
                 && !old_leaf.is_withheld(info.id)
+                && !unpushed.is_lost(info.id)
                 && !new_leaf.node.store().is_visible(info.id)?
             {
+                if sandbox_ids.contains(&info.id) {
+                    return Err(
+                        create_lag_error().with_hint("run `weir push`, and then the command again")
+                    );
+                }
                 if visited.is_empty() {
                     require_write_token(&session, context)?;
                 }

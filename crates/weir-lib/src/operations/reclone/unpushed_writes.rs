@@ -1,6 +1,6 @@
 //! The unacknowledged writes of the trees that have their own tokens. They move to the new store's outboxes, so that a
 //! refused token does not prevent a reclone, and no other token pushes them (I16). So do the commits of those
-//! trees that the hubs have lost, of which a scoped leaf may have the last copy.
+//! trees that the hubs have lost, of which the leaf may have the last copy.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -20,6 +20,8 @@ pub(super) struct UnpushedWrites {
     manifest_ids: BTreeSet<Id>,
     /// The manifests that are in no outbox, and that the hub lacks.
     lost_ids: BTreeSet<Id>,
+    /// The commits of removed trees that the hub of a full leaf lacks. Only those that are also in `lost_ids` are copied.
+    discarded_ids: BTreeSet<Id>,
 }
 
 impl UnpushedWrites {
@@ -73,15 +75,17 @@ impl UnpushedWrites {
         Ok(())
     }
 
-    /// Adds those of `commits` that the hub of a scoped `leaf` lacks, and the history that it lacks of them and of the writes.
+    /// Adds those of `commits` that the hub of `leaf` lacks, and the history that it lacks of them and of the writes. A full
+    /// leaf also keeps their descendants, and the lost ancestors and descendants of `discarded_commits`.
     pub(super) fn add_lost_manifests(
         &mut self,
         commits: &[SandboxCommit],
+        discarded_commits: &[SandboxCommit],
         leaf: &Leaf,
         context: &Context,
     ) -> ApiResult<()> {
         let store = leaf.node.store();
-        if !store.is_scoped() || leaf.has_lost_frame() {
+        if leaf.has_lost_frame() {
             return Ok(());
         }
         let mut ids = Vec::from_iter(commits.iter().map(|commit| commit.id));
@@ -93,6 +97,60 @@ impl UnpushedWrites {
         {
             ids.extend(self.list_required_manifests(store)?);
         }
+        if store.is_scoped() {
+            return self.add_absent_history(ids, leaf, context);
+        }
+        let discarded_ids = discarded_commits.iter().map(|commit| commit.id);
+        let discarded_ids = discarded_ids.filter(|&id| !leaf.is_withheld(id)).collect();
+        self.discarded_ids = leaf.find_absent_manifests(discarded_ids, context)?;
+        let ancestor_ids = list_referenced_manifests(&self.discarded_ids, store)?.into_iter();
+        ids.extend(ancestor_ids.filter(|id| !self.discarded_ids.contains(id)));
+        self.add_absent_history(ids, leaf, context)?;
+        loop {
+            let lost_count = self.lost_ids.len();
+            self.add_absent_history(self.list_descendants(leaf)?, leaf, context)?;
+            if self.lost_ids.len() == lost_count {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the other manifests of `leaf` that depend on a lost or discarded one. The new store cannot push those.
+    fn list_descendants(&self, leaf: &Leaf) -> ApiResult<Vec<Id>> {
+        const PAGE_SIZE: usize = 256;
+        let store = leaf.node.store();
+        let mut ancestor_ids = &self.lost_ids | &self.discarded_ids;
+        let last_ordinal = store.get_visible_count();
+        let mut first_ordinal = last_ordinal;
+        for &id in &ancestor_ids {
+            if let Some(info) = store.get_manifest_info(id)? {
+                first_ordinal = first_ordinal.min(info.ordinal);
+            }
+        }
+        let mut descendant_ids = Vec::new();
+        for ordinal in (first_ordinal..last_ordinal).step_by(PAGE_SIZE) {
+            for info in store.list_timeline_after(ordinal, PAGE_SIZE)? {
+                if !ancestor_ids.contains(&info.id)
+                    && !leaf.is_withheld(info.id)
+                    && (list_referenced_manifests([&info.id], store)?.iter())
+                        .any(|id| ancestor_ids.contains(id))
+                {
+                    ancestor_ids.insert(info.id);
+                    descendant_ids.push(info.id);
+                }
+            }
+        }
+        Ok(descendant_ids)
+    }
+
+    /// Adds those of the manifests `ids`, and of their ancestors, that the hub of `leaf` lacks.
+    fn add_absent_history(
+        &mut self,
+        mut ids: Vec<Id>,
+        leaf: &Leaf,
+        context: &Context,
+    ) -> ApiResult<()> {
+        let store = leaf.node.store();
         while !ids.is_empty() {
             ids.retain(|&id| !self.contains(id));
             let absent_ids = leaf.find_absent_manifests(ids, context)?;
@@ -105,6 +163,11 @@ impl UnpushedWrites {
     /// Whether [`Self::copy_to_leaf`] copies the manifest `id`.
     pub(super) fn contains(&self, id: Id) -> bool {
         self.is_in_outbox(id) || self.lost_ids.contains(&id)
+    }
+
+    /// Whether the hub lacks the manifest `id`, and it is copied or discarded instead of being pushed.
+    pub(super) fn is_lost(&self, id: Id) -> bool {
+        self.lost_ids.contains(&id) || self.discarded_ids.contains(&id)
     }
 
     /// Whether the manifest `id` is in one of the writes.
@@ -147,7 +210,7 @@ impl UnpushedWrites {
                     run_request(Request::InheritScopeRecord { record })?;
                 }
             }
-            if !old_store.is_head(id)? {
+            if old_store.is_scoped() && !old_store.is_head(id)? {
                 let record = ScopeRecord::SuppressHead(id);
                 run_request(Request::InheritScopeRecord { record })?;
             }

@@ -33,6 +33,97 @@ fn is_on_hub(host: &Host, id: &str) -> bool {
     host.remote.try_json(&arguments).exit_status == Some(0)
 }
 
+/// Gives the leaf the write token `writer`.
+fn set_write_token(host: &Host) {
+    let token = std::fs::read_to_string(host.create_token("writer", &[])).unwrap();
+    host.leaf.run_json(&["daemon", "stop"]);
+    let config = host.leaf.read_file(".weir/config.toml");
+    host.leaf.write_file(
+        ".weir/config.toml",
+        format!("token = {:?}\n{config}", token.trim()),
+    );
+    host.leaf.run_json(&["daemon", "start"]);
+}
+
+/// Lets a tree push two commits, removes it, and restores the hubs from before them. Returns their ids.
+fn lose_removed_tree_commits(host: &Host, has_descendant: bool) -> Vec<String> {
+    let sandbox = host.add_sandbox("removed");
+    create_backup(&host.cluster);
+    let mut ids = vec![push_task(&sandbox, "task")];
+    ids.push(sandbox.commit_file("second", "2", "--push"));
+    host.remove_sandbox(&sandbox, &[]).expect_success();
+    if has_descendant {
+        host.remote.run_json(&["checkout", &ids[1]]);
+        host.remote.write_file("descendant", "3");
+        ids.push(host.remote.commit_and_push("Descendant"));
+        host.leaf.run_json(&["wait", &ids[2]]);
+    }
+    host.remote.run_json(&["daemon", "stop"]);
+    host.leaf.run_json(&["daemon", "stop"]);
+    restore_hubs(&host.cluster);
+    ids
+}
+
+#[test]
+fn the_reclone_of_a_full_leaf_keeps_lost_sandbox_commits_and_does_not_push_them() {
+    for has_write_token in [true, false] {
+        let Some(host) = Host::start() else { return };
+        if has_write_token {
+            set_write_token(&host);
+        }
+        let token_path = host.create_token("host", &[]);
+        let ids = lose_removed_tree_commits(&host, true);
+        // Without a daemon, the hubs fetch nothing from the leaf by themselves.
+        for _ in 0..2 {
+            host.leaf.run_json(&["reclone"]);
+        }
+        assert!(!is_on_hub(&host, &ids[0]));
+        let outcome = host.leaf.run(&["cat", &ids[2], "task"]);
+        assert_eq!(outcome.expect_success(), "task\n");
+        expect_unpushed(&host, &[&ids[0], &ids[1]]);
+        host.leaf.run_json(&["push", "--token-file", &token_path]);
+        // `host.remote` remembers the pusher from before the restore.
+        let log = (host.remote).run_json(&["log", &ids[1], "--hub=hub-1", "--limit=1"]);
+        assert!(log.to_string().contains(r#""pushed_by":"host""#), "{log}");
+    }
+}
+
+#[test]
+fn a_full_leaf_discards_the_lost_commits_of_a_removed_tree() {
+    for has_write_token in [false, true] {
+        let Some(host) = Host::start() else { return };
+        if has_write_token {
+            set_write_token(&host);
+        }
+        let ids = lose_removed_tree_commits(&host, false);
+        expect_unpushed(&host, &[&ids[0], &ids[1]]);
+        host.leaf.run_json(&["reclone", "--discard-removed"]);
+        host.leaf.run_json(&["push"]);
+        assert!(!is_on_hub(&host, &ids[0]));
+        let outcome = host.leaf.try_json(&["--timeout=0.3", "wait", &ids[0]]);
+        outcome.expect_error(4, "timeout");
+    }
+}
+
+#[test]
+fn an_acknowledged_close_stays_in_effect_after_a_kill_and_a_revocation() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let [author, other] = ["author", "other"].map(|name| host.add_sandbox(name));
+    let id = push_task(&author, "task");
+    author.run_json("close task --push");
+    // The acknowledgement becomes durable only with the next periodic flush.
+    host.leaf.kill_daemon();
+    host.revoke_token("author");
+    host.leaf.run_json(&["daemon", "start"]);
+    other.run_json("pull");
+    wait_until("the head is closed", || {
+        let heads = other.run_json("heads --open --branch task");
+        !heads.to_string().contains(&id)
+    });
+}
+
 #[test]
 fn the_push_and_status_of_a_leaf_cover_its_sandboxes_and_those_of_a_sandbox_do_not() {
     let Some(host) = Host::start_with(&SCOPE) else {
@@ -194,14 +285,7 @@ fn a_refused_commit_does_not_keep_a_full_leaf_from_repairing_restored_hubs() {
     let Some(host) = Host::start() else { return };
     let refused = host.add_sandbox_with("refused", &["--read-only"], None);
     let refused_id = refused.commit_file("file", "refused", "--branch refused");
-    let token = std::fs::read_to_string(host.create_token("writer", &[])).unwrap();
-    host.leaf.run_json(&["daemon", "stop"]);
-    let config = host.leaf.read_file(".weir/config.toml");
-    host.leaf.write_file(
-        ".weir/config.toml",
-        format!("token = {:?}\n{config}", token.trim()),
-    );
-    host.leaf.run_json(&["daemon", "start"]);
+    set_write_token(&host);
     create_backup(&host.cluster);
     host.remote.write_file("other", "1");
     let id = host.remote.commit_and_push("Other");
@@ -225,14 +309,24 @@ fn the_push_of_a_confined_token_ends_if_the_hubs_have_lost_a_parent_that_it_may_
     host.remote.commit_and_push("Other");
     host.remote.run_json(&["daemon", "stop"]);
     sandbox.run_script("weir pull; weir checkout main");
-    push_task(&sandbox, "task");
+    let lost_id = push_task(&sandbox, "task");
 
     restore_hubs(&host.cluster);
     (sandbox.try_json("--timeout=60 push")).expect_error(1, "history_missing");
     sandbox.run_script("weir pull; weir checkout main");
     push_task(&sandbox, "task2");
     sandbox.run_json("push");
-    host.leaf.run_json(&["push"]);
+
+    // The outbox has dropped the commit, and still no hub shows it.
+    assert!(!is_on_hub(&host, &lost_id));
+    for _ in 0..2 {
+        expect_unpushed(&host, &[&lost_id]);
+    }
+    assert_eq!(count_unacknowledged_writes(&host), 1);
+    host.remove_sandbox(&sandbox, &[]).expect_success();
+    let token_path = host.create_token("host", &[]);
+    host.leaf.run_json(&["push", "--token-file", &token_path]);
+    assert!(is_on_hub(&host, &lost_id));
 }
 
 #[test]
