@@ -68,7 +68,10 @@ impl CatchUp {
             // The report of the lost commits needs every tree.
             command_counts.clear();
         }
-        let mut retained = RetainedSet::collect(old_leaf, &mut command_counts, context)?;
+        // Only the first run syncs, since commands wait for the last one.
+        let syncs_trees = self.inherited.is_none() && self.cause != RecloneCause::Growth;
+        let mut retained =
+            RetainedSet::collect(old_leaf, &mut command_counts, syncs_trees, context)?;
         retained.manifests.extend(&self.postponed.manifests);
         retained.merges.extend_from_slice(&self.postponed.merges);
         let is_own_outbox_copied = self.cause == RecloneCause::Growth && !old_leaf.has_lost_frame();

@@ -55,7 +55,7 @@ pub(super) fn copy_used_files(
             stack.extend(record.get_tip().map(|id| (id, depth)));
         }
     }
-    let retained = RetainedSet::collect(old_leaf, &mut HashMap::new(), context)?;
+    let retained = RetainedSet::collect(old_leaf, &mut HashMap::new(), false, context)?;
     stack.extend(retained.manifests.iter().map(|&(_, id)| (id, 1)));
     let recent_ids = list_recent_manifests(old_leaf, new_leaf.node.store())?;
     stack.extend(recent_ids.into_iter().map(|id| (id, 1)));

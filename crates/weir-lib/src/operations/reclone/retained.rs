@@ -34,10 +34,12 @@ pub(super) struct RetainedSet {
 }
 
 impl RetainedSet {
-    /// Leaves out the sandboxed trees whose counts of commands are in `command_counts`, and updates that.
+    /// Leaves out the sandboxed trees whose counts of commands are in `command_counts`, and updates that. If
+    /// `syncs_trees`, it first syncs each tree, so that its journal retains no commit that the tree has left.
     pub(super) fn collect(
         leaf: &Leaf,
         command_counts: &mut HashMap<String, u64>,
+        syncs_trees: bool,
         context: &Context,
     ) -> ApiResult<Self> {
         let mut retained = RetainedSet::default();
@@ -49,7 +51,7 @@ impl RetainedSet {
         roots.extend(leaf.directory.parent().map(Path::to_owned));
         // A command may remove a tree meanwhile, but not the one that holds the store.
         for root in &roots {
-            match retained.add_tree(leaf, root, context) {
+            match retained.add_tree(leaf, root, syncs_trees, context) {
                 Err(_)
                     if !leaf.directory.starts_with(root) && registry.has_removal_begun(root)? => {}
                 result => ids.extend(result?),
@@ -61,7 +63,7 @@ impl RetainedSet {
                 continue;
             }
             let context = &context.for_host_command(&tree.root);
-            let add_tree = |leaf: &Leaf| retained.add_tree(leaf, &tree.root, context);
+            let add_tree = |leaf: &Leaf| retained.add_tree(leaf, &tree.root, syncs_trees, context);
             match (tree.mount_private_view()).and_then(|()| tree.run_confined(add_tree)) {
                 Err(_) if tree.is_removed() => {}
                 result => ids.extend(result?),
@@ -78,7 +80,13 @@ impl RetainedSet {
     }
 
     /// Adds what the tree at `root` needs, apart from its manifests, which it returns.
-    fn add_tree(&mut self, leaf: &Leaf, root: &Path, context: &Context) -> ApiResult<Vec<Id>> {
+    fn add_tree(
+        &mut self,
+        leaf: &Leaf,
+        root: &Path,
+        syncs_tree: bool,
+        context: &Context,
+    ) -> ApiResult<Vec<Id>> {
         let unresolvable_ids = leaf.list_unresolvable_commits()?;
         let mut ids = Vec::new();
         let session = Session::new(leaf, root);
@@ -93,7 +101,7 @@ impl RetainedSet {
             self.contents.extend(list_mounted_contents(&session)?);
         }
         if !leaf.has_lost_frame() {
-            ids.extend(self.add_journal(leaf, root, &unresolvable_ids)?);
+            ids.extend(self.add_journal(leaf, root, syncs_tree, &unresolvable_ids)?);
         }
         if let Some(merge) = state.merge {
             self.contents.extend(merge.list_contents());
@@ -125,9 +133,13 @@ impl RetainedSet {
         &mut self,
         leaf: &Leaf,
         root: &Path,
+        syncs_tree: bool,
         unresolvable_ids: &[Id],
     ) -> ApiResult<Vec<Id>> {
         let (tree, mut ids) = (leaf.trees.open_tree(root)?, Vec::new());
+        if syncs_tree && !tree.list_journal_references().is_empty() {
+            tree.sync_files()?;
+        }
         for reference in tree.list_journal_references() {
             if reference.kind != Kind::Manifest {
                 self.contents.push(reference);
