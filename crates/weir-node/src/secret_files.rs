@@ -62,7 +62,9 @@ pub fn hide_secret_file(path: &Path) {
             file.sync_all()?;
         }
         let encrypted = content.strip_prefix(ENCRYPTED_PREFIX);
-        if encrypted.and_then(decrypt_secret).is_some() {
+        // The file's owner could not decrypt what another user, such as root, has encrypted.
+        let is_owner = fs::metadata(path)?.uid() == rustix::process::geteuid().as_raw();
+        if encrypted.is_some_and(|encrypted| !is_owner || decrypt_secret(encrypted).is_some()) {
             return Ok(());
         }
         let new_content = encrypt_secret(&secret, path);

@@ -214,3 +214,29 @@ fn copy_without_attributes_has_the_token_only_for_the_user_with_the_key() {
     }
     assert_eq!(list_token_files(&cluster, &copy, "--text"), "");
 }
+
+#[test]
+fn command_of_root_keeps_the_encrypted_token_of_the_owner() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-git", "--no-daemon"]);
+    let pull_as = |user: &str| {
+        (agent.build_command(&["--json", "pull"]))
+            .env("XDG_STATE_HOME", cluster.get_root().join(user))
+            .run()
+            .expect_json()
+    };
+    pull_as("owner");
+    let path = Command::new("grep")
+        .args(["-rlF", "--devices=skip", "weir-encrypted:", ".weir"])
+        .current_dir(&agent.directory)
+        .run()
+        .get_text();
+    let path = path.trim();
+    let expected = agent.read_file(path);
+    std::os::unix::fs::chown(agent.directory.join(path), Some(4000), None).unwrap();
+    pull_as("root");
+    assert_eq!(agent.read_file(path), expected);
+}
