@@ -89,6 +89,7 @@ pub(super) fn wait_until_stable(
         }
         status
             .describe_instability()
+            .or_else(|| status.describe_uneven_spread())
             .or_else(|| status.describe_critical_link())
             .or(sole_holder.map(|name| format!("{name} has the only copy of a push")))
     };

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_consensus::{ConsensusStatus, Role, compute_voter_count};
+use weir_consensus::{ConsensusStatus, Role, are_voters_spread, compute_voter_count};
 use weir_console::output::{escape_local_path, format_busiest_tokens, format_variant};
 use weir_format::limits::MIN_HUB_COUNT;
 use weir_lib::text::escape_text;
@@ -235,6 +235,14 @@ impl ClusterStatus {
             }
         }
         None
+    }
+
+    /// Says so if the leader has yet to spread the voters over the sites. All hubs must be serving.
+    pub(super) fn describe_uneven_spread(&self) -> Option<String> {
+        let mut groups = self.hubs.iter().filter_map(|hub| hub.consensus.as_ref());
+        let is_uneven = self.finalized == Some(true)
+            && groups.any(|group| !are_voters_spread(&group.voters, &group.learners));
+        is_uneven.then(|| "the voters are being spread over the sites".to_owned())
     }
 
     /// Formats one line for each hub, and one for the consensus group if any hub answered.

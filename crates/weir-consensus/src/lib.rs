@@ -30,5 +30,5 @@ pub use interface::{BranchChange, Host, Leadership, Membership, NotLeader, Outpu
 pub use log::{FlushJob, FlushResult, LOG_FILE_NAME};
 pub use message::{MessageKind, get_message_kind};
 pub use options::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, Options, Tuning};
-pub use sites::compute_voter_count;
+pub use sites::{are_voters_spread, compute_voter_count};
 pub use status::{ConsensusStatus, RecordPositions, Role};

@@ -10,3 +10,6 @@
 **Cost.** Five or more hubs in that layout now survive one sudden failure of a voter, and not two. A restart beside a silent voter [stops landings](restart-beside-dead-voter.md) unless a learner has replaced it, which takes 10 s.
 
 **Tests.** `no_site_keeps_half_of_the_voters_if_two_sites_have_one_hub_each` and `exited_one_of_three_voters_is_replaced_before_its_timeout`, of the planner. The first fails without the limit. The tester's case failed before the change, and passes after it.
+
+**`cluster wait`.** Another tester restarted `west-1`. The command succeeded while `east` still had two of three voters, and losing that site in the next half second stopped landings. It now also waits until the leader has no voter to move or demote.
+`voters_are_spread_only_after_the_last_promotion_and_demotion` tests that rule; no test in CI has the timing of the whole case.
