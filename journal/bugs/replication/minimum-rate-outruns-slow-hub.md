@@ -28,9 +28,13 @@ With flushes of 25 s and pushes of 5 MB a second for 24 s, in virtual time:
 
 **The wrong guess** was the window, here and [before](slow-flushes-disable-backpressure.md). The hub had received everything, but a flush took at most 16 MiB. A larger flush after every slow one was rejected: a disk of 1 MB a second would then need over 30 s, and count as hung.
 
-**Cost.** A hub with a hung disk delays pushes until 30 s after the hang, if they add up to 32 MiB by then. It holds up to 48 MiB of each peer's small batches in memory, instead of 24. Neither case was measured on real hubs.
+**Cost.** A hub with a hung disk delays pushes until 30 s after the hang, if they add up to 32 MiB by then. It holds up to 48 MiB of each peer's small batches in memory, instead of 24.
 
 ## Left
+
+Both costs break the promise of 0.6.0 that pushes keep about 40 a second, and that a hung hub slows nothing. A tester (a model) showed each on three real hubs, with links of 20 kB a second and with a frozen file system.
+The fixes were kept, since convergence within 60 s is the primary requirement. `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` and `a_hung_hub_delays_no_push_under_heavy_load` are expected to fail.
+Untried, and the likeliest way to keep both: a hub that lags stops serving until it has caught up, so that nobody slows down for it or reads from it.
 
 A hub that is slow while it recovers still falls behind. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
 `a_slow_hub_converges_after_load_during_its_recovery` is expected to fail, as is `a_hub_whose_flushes_exceed_half_a_minute_converges`.
