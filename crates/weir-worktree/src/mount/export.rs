@@ -24,7 +24,7 @@ use weir_os::files::allow_absence;
 use weir_os::mount_table::MountTable;
 
 use super::find_dead_mount;
-use super::server::{check_has_no_files, is_attached, open_path};
+use super::server::{StagedMount, check_has_no_files, is_attached, open_path};
 use super::supervision::is_server_absent;
 use crate::Result;
 use crate::disk::is_mount_point;
@@ -32,6 +32,8 @@ use crate::error::IoContext;
 
 /// What the sandbox sees as `.weir`, relative to the daemon's root. Only a sandboxed tree has it.
 pub const PUBLIC_DIRECTORY: &str = ".weir/public";
+/// Where the sandbox's view is assembled, relative to the daemon's root.
+const STAGING_DIRECTORY: &str = ".weir/mount/export";
 /// A symlink to the sandbox's view, which is only read.
 const HOST_PATH_LINK: &str = ".weir/host-path";
 
@@ -117,30 +119,46 @@ pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
         check_has_no_files(directory)?;
     }
     let export = || {
-        if !is_exported {
-            if is_tree_attached(directory)? {
-                return Err(io::Error::other("another tree is mounted there"));
-            }
-            bind_directory(root, directory, 0)?;
-            mount_change(directory, MountPropagationFlags::SHARED)?;
+        if is_exported {
+            return bind_metadata(root, directory);
         }
-        let [source, target] = [root, directory].map(|path| path.join(".git"));
-        if is_mounted_on(&source)? && !is_mounted_on(&target)? {
-            bind_directory(&source, &target, 0)?;
+        if is_tree_attached(directory)? {
+            return Err(io::Error::other("another tree is mounted there"));
         }
-        let [mount_point, target] = [source, target].map(|path| path.join(LINK_MOUNT_DIRECTORY));
-        if mount_point.is_dir() && !is_mounted_on(&target)? {
-            let source = root.join(PUBLIC_DIRECTORY).join(ALTERNATE_DIRECTORY);
-            fs::create_dir_all(&source)?;
-            bind_directory(&source, &target, MOUNT_ATTR_RDONLY)?;
-        }
-        let target = directory.join(".weir");
-        if !is_mounted_on(&target)? {
-            bind_directory(&root.join(PUBLIC_DIRECTORY), &target, MOUNT_ATTR_RDONLY)?;
-        }
-        Ok(())
+        // A running sandbox must never see the files without `.weir` and `.git`.
+        let staging_path = root.join(STAGING_DIRECTORY);
+        let staged = StagedMount::prepare(&staging_path)?;
+        bind_directory(root, &staging_path, 0)?;
+        bind_metadata(root, &staging_path)?;
+        let mounts = staged.clone_mounts()?;
+        let flags =
+            MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+        move_mount(&mounts, "", open_path(directory)?, "", flags)?;
+        Ok(mount_change(
+            directory,
+            MountPropagationFlags::SHARED | MountPropagationFlags::REC,
+        )?)
     };
     export().at_path("mount the tree at", directory)
+}
+
+/// Mounts the `.git` and the `.weir` that the sandbox's view at `directory` lacks. `root` is the daemon's view.
+fn bind_metadata(root: &Path, directory: &Path) -> io::Result<()> {
+    let [source, target] = [root, directory].map(|path| path.join(".git"));
+    if is_mounted_on(&source)? && !is_mounted_on(&target)? {
+        bind_directory(&source, &target, 0)?;
+    }
+    let [mount_point, target] = [source, target].map(|path| path.join(LINK_MOUNT_DIRECTORY));
+    if mount_point.is_dir() && !is_mounted_on(&target)? {
+        let source = root.join(PUBLIC_DIRECTORY).join(ALTERNATE_DIRECTORY);
+        fs::create_dir_all(&source)?;
+        bind_directory(&source, &target, MOUNT_ATTR_RDONLY)?;
+    }
+    let target = directory.join(".weir");
+    if !is_mounted_on(&target)? {
+        bind_directory(&root.join(PUBLIC_DIRECTORY), &target, MOUNT_ATTR_RDONLY)?;
+    }
+    Ok(())
 }
 
 /// Detaches the views at `directory`, whose servers have all stopped.

@@ -10,7 +10,7 @@
 //! | `control.sock` | The socket of [`control`] |
 //! | `server.pid` | The process id of the last server |
 //! | `server.namespace` | Its mount namespace |
-//! | `staging` | The mount while it is being assembled |
+//! | `staging`, `export` | The mount, and a sandbox's view of it, while they are being assembled |
 
 mod access;
 mod admission;
@@ -64,11 +64,12 @@ use self::backing::{BACKING_DIRECTORY, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::log::NodeLog;
 use self::mappable::MappableFiles;
-use self::mounting::{IsolatedThread, StagedMount, attach_mounts, read_mount_id, run_isolated};
-pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
+use self::mounting::{IsolatedThread, attach_mounts, read_mount_id, run_isolated};
 pub(super) use self::mounting::{
-    detach_dead_mount, detach_mount, is_attached, open_dead_mount, open_path, read_namespace,
+    StagedMount, detach_dead_mount, detach_mount, is_attached, open_dead_mount, open_path,
+    read_namespace,
 };
+pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
 use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
 use self::root_path::RootPath;
 #[cfg(test)]

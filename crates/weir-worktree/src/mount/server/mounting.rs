@@ -53,46 +53,51 @@ fn open_device() -> Result<File> {
 }
 
 /// A FUSE mount that is not at its root yet. Its bind mounts are made here, so that all appear there at once.
-pub(super) struct StagedMount {
+pub(in crate::mount) struct StagedMount {
     path: PathBuf,
     /// The parent of `path`.
     parent: OwnedFd,
 }
 
 impl StagedMount {
+    /// Makes `path` an empty private mount, on which the caller mounts the tree.
+    pub(in crate::mount) fn prepare(path: &Path) -> io::Result<Self> {
+        let staged = Self {
+            path: path.to_owned(),
+            parent: open_path(path.parent().expect("the path is absolute"))?,
+        };
+        // An earlier process may have been killed here.
+        staged.detach_all();
+        fs::create_dir_all(path)?;
+        // A mount can be moved only from a private one.
+        mount_bind(path, path)?;
+        mount_change(path, MountPropagationFlags::PRIVATE)?;
+        Ok(staged)
+    }
+
     /// Mounts at `path` with the name `source`, and returns the connection.
     pub(super) fn create(path: &Path, source: &str) -> Result<(Self, OwnedFd)> {
         let device = open_device()?;
-        let parent = open_path(path.parent().expect("the path is absolute"))
-            .at_path("open the parent of", path)?;
-        let staged = Self {
-            path: path.to_owned(),
-            parent,
-        };
-        // An earlier server may have been killed here.
-        staged.detach_all();
         let options = format!(
             "fd={},rootmode=40000,user_id={},group_id={},default_permissions,allow_other",
             device.as_raw_fd(),
             geteuid().as_raw(),
             getegid().as_raw()
         );
-        let attach = || -> io::Result<()> {
-            fs::create_dir_all(path)?;
-            // A mount can be moved only from a private one.
-            mount_bind(path, path)?;
-            mount_change(path, MountPropagationFlags::PRIVATE)?;
+        let attach = || -> io::Result<Self> {
+            let staged = Self::prepare(path)?;
             let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-            Ok(mount(
+            mount(
                 source,
                 path,
                 FILE_SYSTEM_TYPE,
                 flags,
                 &*CString::new(options)?,
-            )?)
+            )?;
+            Ok(staged)
         };
         match attach() {
-            Ok(()) => Ok((staged, device.into())),
+            Ok(staged) => Ok((staged, device.into())),
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 Err(Error::MountNotPermitted("call mount(2)", error))
             }
@@ -111,6 +116,11 @@ impl StagedMount {
             }
             Ok(())
         })?;
+        self.clone_mounts()
+    }
+
+    /// Returns a detached copy of the mount and its submounts.
+    pub(in crate::mount) fn clone_mounts(self) -> io::Result<OwnedFd> {
         let flags = OpenTreeFlags::OPEN_TREE_CLONE
             | OpenTreeFlags::OPEN_TREE_CLOEXEC
             | OpenTreeFlags::AT_RECURSIVE;

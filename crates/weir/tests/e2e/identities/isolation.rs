@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use super::support::{Host, Sandbox};
 use crate::support::hubs::ChildProcess;
@@ -403,4 +404,26 @@ fn an_error_is_not_taken_for_an_absent_mount_or_server() {
     std::os::unix::fs::symlink(&root, &root).unwrap();
     assert!(has_server(&root).is_err() && is_tree_attached(&root).is_err());
     assert!(unmount_tree(&root).is_err());
+}
+
+#[test]
+fn a_sandbox_never_sees_its_new_mount_without_the_metadata_directories() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    let private_root = host.list_private_roots().remove(0);
+    let read_device = || weir_worktree::mount::read_device(&sandbox.directory).unwrap();
+    for _ in 0..10 {
+        let old_device = read_device();
+        let pid = read_server_pid(&private_root);
+        send_signal(pid, Signal::KILL);
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while read_device() == old_device {
+            assert!(Instant::now() < deadline, "no new mount");
+            std::thread::yield_now();
+        }
+        for path in [".weir/sandboxed", ".git/HEAD"] {
+            assert!(sandbox.directory.join(path).exists(), "{path} is missing");
+        }
+        sandbox.run_json("status");
+    }
 }
