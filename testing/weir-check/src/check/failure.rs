@@ -27,7 +27,8 @@ const LEADER_REQUESTS: [&str; 11] = [
 /// Requires that retryable failures stop within P5's limit of the last fault. A fault lasts until the next fault record
 /// if that is a heal or a recovery, and otherwise ends at once. For a stopped hub, it lasts until the checker has read
 /// its disk, since the hub is started only then. That holds for other nodes only if several hubs were stopped together: for
-/// [`LEADER_REQUESTS`] if they left no majority, and for every request if they left fewer than two hubs.
+/// `token` commands, which need all hubs but one, for [`LEADER_REQUESTS`] if they left no majority, and for every
+/// request if they left fewer than two hubs.
 fn check_failures_end(history: &History, report: &mut Report) {
     let mut last_fault_time = history.records.first().map_or(0, |record| record.end);
     let mut failure_counts: BTreeMap<(Time, &String), usize> = BTreeMap::new();
@@ -47,6 +48,7 @@ fn check_failures_end(history: &History, report: &mut Report) {
         let running_count = hub_count.saturating_sub(stopped_count);
         stopped_count > 1
             && (running_count < 2
+                || request == "token"
                 || (2 * running_count <= hub_count && LEADER_REQUESTS.contains(&request)))
     };
     let follows_inspection = |node: &String, request: &str, time: Time| {

@@ -360,6 +360,14 @@ fn inspections_explain_the_failures_of_other_nodes_only_without_a_majority() {
 }
 
 #[test]
+fn inspections_explain_failed_token_commands_only_while_two_hubs_are_stopped() {
+    let has_violation = |hubs, time| has_endless_retries(5, hubs, "leaf", "token", time);
+    assert!(!has_violation(&["hub-1", "hub-2"], 70_000));
+    assert!(has_violation(&["hub-1", "hub-2"], 151_000));
+    assert!(has_violation(&["hub-1"], 70_000));
+}
+
+#[test]
 fn inspections_explain_failed_pushes_only_if_fewer_than_two_hubs_run() {
     let stopped_hubs = ["hub-1", "hub-2"];
     for request in ["push", "commit", "/v1/push", "/v1/manifests", "checkout"] {
