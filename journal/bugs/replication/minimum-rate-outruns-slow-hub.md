@@ -6,7 +6,7 @@
 
 **Cause.** Each hub could always append about 40 small pushes a second. For 12 hubs that is six times the peak of 5,000 a minute, so at that load no push ever slowed down for a slow hub.
 
-**Fix.** Once a peer's backlog exceeds 25 s at its measured rate, the minimum falls to a 64th. The limit is then half of the peer's rate, as before. A peer with a recent flush of 5 s keeps the old minimum: such a flush stores whatever has
+**First fix,** in 1440a665. Once a peer's backlog exceeds 25 s at its measured rate, the minimum falls to a 64th. The limit is then half of the peer's rate, as before. A peer with a recent flush of 5 s keeps the old minimum: such a flush stores whatever has
 arrived, so its measured rate would follow the limit down to nothing.
 
 The first version stopped small pushes for over 4 s when the rate fell, since a large push had been charged at the old rate. `a_delayed_large_push_does_not_block_small_http_pushes_of_its_token` showed it. The excess now becomes debt.
@@ -30,13 +30,27 @@ With flushes of 25 s and pushes of 5 MB a second for 24 s, in virtual time:
 
 **Cost.** A hub with a hung disk delays pushes until 30 s after the hang, if they add up to 32 MiB by then. It holds up to 48 MiB of each peer's small batches in memory, instead of 24.
 
+## Both limits were replaced
+
+Their costs broke the promise of 0.6.0 that pushes keep about 40 a second, and that a hung hub slows nothing. A tester (a model) showed each on three real hubs, with links of 20 kB a second and with a frozen file system.
+In a large fleet, one slow hub would have stopped all the others. No limit can keep both promises: for 24 s a slow flush looks the same as a hung one, and a link of 20 kB a second cannot carry 40 pushes.
+
+**Fix.** The limits are those of 0.6.0 again. A hub samples, once a second, the vector that two of its peers hold. If it has lacked one for 55 s, it becomes `recovering`, which 0.6.0's hubs and leaves already understand.
+So 60 s after the last push, every hub that answers shows every manifest, and nobody slows down for the one that does not. The larger window and flush above remain.
+
+| Case | Handling |
+|---|---|
+| Acknowledgements need the hub | It serves whenever fewer than two peers can confirm. Pushes then wait for it anyway |
+| The whole cluster is overloaded | It stops only while two peers report no lag, so the hubs cannot all stop at once |
+| On a slow link, the peers' vectors wait behind their batches | The first version dated a vector by its arrival, and still served after 55 s at 20 kB a second. The round trip of the lag probe now counts too |
+| The threshold | At 45 s, a hub on links just above the minimum rates stopped serving, in `a_slow_hub_acknowledges_pushes_without_reading_a_full_window_first` |
+
+**Cost.** The slow hub's own store can again need over 60 s, as in 0.6.0. Two tests required that of it. They now require that it shows every manifest or is recovering at 60 s, and that it then serves with all of them.
+
 ## Left
 
-Both costs break the promise of 0.6.0 that pushes keep about 40 a second, and that a hung hub slows nothing. A tester (a model) showed each on three real hubs, with links of 20 kB a second and with a frozen file system.
-The fixes were kept, since convergence within 60 s is the primary requirement. `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` and `a_hung_hub_delays_no_push_under_heavy_load` are expected to fail.
-Untried, and the likeliest way to keep both: a hub that lags stops serving until it has caught up, so that nobody slows down for it or reads from it.
-
-A hub that is slow while it recovers still falls behind. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
+A hub that is slow while it recovers, or whose flushes take over 30 s, still needs over 60 s to store everything. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
 `a_slow_hub_converges_after_load_during_its_recovery` is expected to fail, as is `a_hub_whose_flushes_exceed_half_a_minute_converges`.
 
-**Tests.** `a_hub_that_is_slower_than_the_minimum_rate_converges` and `a_hub_converges_after_heavy_load_during_its_first_slow_flush` failed before. `a_hung_hub_delays_heavy_load_only_while_its_flush_may_be_a_slow_one` bounds the cost.
+**Tests.** `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` and `a_hung_hub_delays_no_push_under_heavy_load` failed with the first fix.
+`a_hub_that_is_slower_than_the_minimum_rate_gives_no_stale_answer`, `a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush` and the two tests of `a_stale_hub` fail if no hub becomes stale.

@@ -87,6 +87,19 @@ impl Workload {
             .count()
     }
 
+    /// Checks that the slow hub answers no query while it lacks a push from 60 s on, and that it serves all in the end.
+    #[track_caller]
+    fn assert_no_stale_answers(&mut self) {
+        self.run_writers(&[], 60);
+        for _ in 0..600 {
+            if self.cluster.get_status(SLOW_HUB).state != NodeState::Recovering {
+                return assert_eq!(self.count_missing(), 0);
+            }
+            self.run_writers(&[], 1);
+        }
+        panic!("{SLOW_HUB} is still recovering");
+    }
+
     /// Makes `push_count` pushes, and checks that the slow hub shows them all 60 s later.
     #[track_caller]
     fn assert_convergence(&mut self, hubs: &[&'static str], push_count: usize) {
@@ -120,15 +133,14 @@ fn a_slow_hub_converges_after_bulk_pushes() {
 }
 
 #[test]
-fn a_hub_that_is_slower_than_the_minimum_rate_converges() {
+fn a_hub_that_is_slower_than_the_minimum_rate_gives_no_stale_answer() {
     let tuning = Tuning {
         bulk_threshold_bytes: PUSH_BYTES / 2,
         ..Tuning::default()
     };
     let mut workload = Workload::start_with(3, true, tuning);
     workload.run_writers(&["hub-a"], 25);
-    workload.run_writers(&[], 60);
-    assert_eq!(workload.count_missing(), 0);
+    workload.assert_no_stale_answers();
 }
 
 /// The faults after which a hub stores nothing.
@@ -356,17 +368,18 @@ fn a_hub_whose_flushes_exceed_half_a_minute_converges() {
 }
 
 #[test]
-fn a_hub_converges_after_heavy_load_during_its_first_slow_flush() {
-    let count_missing_after_load = |second_count| {
+fn a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush() {
+    let run_load = |second_count| {
         let mut workload = Workload::start(3, false);
         workload.cluster = Cluster::start(3);
         workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(25.0);
         workload.run_writers(&["hub-a", "hub-b"], second_count);
-        workload.run_writers(&[], 60);
-        workload.count_missing()
+        workload
     };
-    assert_eq!(count_missing_after_load(3), 0);
-    assert_eq!(count_missing_after_load(24), 0);
+    let mut workload = run_load(3);
+    workload.run_writers(&[], 60);
+    assert_eq!(workload.count_missing(), 0);
+    run_load(24).assert_no_stale_answers();
 }
 
 #[test]
@@ -463,30 +476,14 @@ fn the_credit_window_of_a_distant_hub_grows_again_after_congestion() {
 }
 
 #[test]
-fn a_hung_hub_delays_heavy_load_only_while_its_flush_may_be_a_slow_one() {
-    let mut workload = Workload::start(3, false);
-    workload.cluster.network.get_node(SLOW_HUB).hung_job_kind = Some(JobKind::StoreFlush);
-    workload.run_writers(&["hub-a", "hub-b"], 33);
-    assert_eq!(
-        workload.run_writers(&["hub-a", "hub-b"], 3),
-        6 * OFFERED_RATE
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a hung hub delays heavy load")]
 fn a_hung_hub_delays_no_push_under_heavy_load() {
     let mut workload = Workload::start(3, false);
     workload.cluster.network.get_node(SLOW_HUB).hung_job_kind = Some(JobKind::StoreFlush);
     let push_count = workload.run_writers(&["hub-a", "hub-b"], 33);
-    assert!(
-        push_count == 66 * OFFERED_RATE,
-        "known issue: a hung hub delays heavy load ({push_count} pushes)"
-    );
+    assert_eq!(push_count, 66 * OFFERED_RATE);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow link limits pushes below the minimum rate")]
 fn a_slow_link_leaves_the_minimum_rate_to_the_other_hubs() {
     let mut workload = Workload::start(3, false);
     for hub in ["hub-a", "hub-b"] {
@@ -504,8 +501,11 @@ fn a_slow_link_leaves_the_minimum_rate_to_the_other_hubs() {
     let replies = &workload.cluster.network.nodes["hub-a"].replies;
     assert!(
         (request_ids.iter()).all(|id| matches!(replies.get(id), Some(Ok(_)))),
-        "known issue: a slow link limits pushes below the minimum rate"
+        "a slow link limits pushes below the minimum rate"
     );
+    let cluster = &workload.cluster;
+    (workload.acknowledged_ids).retain(|&id| cluster.is_visible("hub-a", id));
+    workload.assert_no_stale_answers();
 }
 
 #[test]
@@ -516,4 +516,39 @@ fn a_hub_converges_after_one_peer_is_loaded_during_its_first_slow_flush() {
     workload.run_writers(&["hub-a"], 24);
     workload.run_writers(&[], 60);
     assert_eq!(workload.count_missing(), 0);
+}
+
+/// Returns three hubs, of which the slow one has just stopped serving.
+fn start_with_stale_hub() -> Workload {
+    let mut workload = Workload::start(3, false);
+    for hub in ["hub-a", "hub-b"] {
+        let direction = (hub.to_owned(), SLOW_HUB.to_owned());
+        workload.cluster.network.bandwidths.insert(direction, 2e4);
+    }
+    workload.run_writers(&["hub-a"], 70);
+    let status = workload.cluster.get_status(SLOW_HUB);
+    assert_eq!(status.state, NodeState::Recovering);
+    assert!(status.detail.unwrap().contains("does not keep up"));
+    workload
+}
+
+#[test]
+fn a_stale_hub_limits_no_push_and_serves_again_once_it_has_caught_up() {
+    let mut workload = start_with_stale_hub();
+    assert_eq!(workload.run_writers(&["hub-a"], 5), 5 * OFFERED_RATE);
+    workload.cluster.network.bandwidths.clear();
+    workload.run_writers(&["hub-a"], 60);
+    let state = workload.cluster.get_status(SLOW_HUB).state;
+    assert_eq!(state, NodeState::Serving);
+}
+
+#[test]
+fn a_stale_hub_serves_again_when_acknowledgements_need_it() {
+    let mut workload = start_with_stale_hub();
+    workload.cluster.network.kill("hub-b");
+    // The end of the connection arrives behind its queue.
+    workload.cluster.run_for(seconds(60.0));
+    assert!(workload.count_missing() > 0);
+    let state = workload.cluster.get_status(SLOW_HUB).state;
+    assert_ne!(state, NodeState::Recovering);
 }

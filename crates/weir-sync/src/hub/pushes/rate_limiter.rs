@@ -9,15 +9,13 @@ use std::time::Duration;
 
 use weir_format::Lane;
 
-use super::backlog::{PeerBacklog, RateLimit};
+use super::backlog::PeerBacklog;
 use crate::Time;
 use crate::hub::peers::Peers;
 use crate::replica::Replica;
 
-/// The cost a second that a hub may append to the small lane, unless a peer's backlog is critical.
+/// The cost a second that a hub may always append to the small lane.
 const MIN_SMALL_RATE: f64 = (256 << 10) as f64;
-/// The part of a lane's minimum rate that remains while a peer's backlog is critical.
-const CRITICAL_RATE_FRACTION: f64 = 1.0 / 64.0;
 /// How long a batch may take to become durable on a peer that keeps up.
 const TRANSIT_TIME: Duration = Duration::from_secs(1);
 /// The time constant of the averages that give this hub's share.
@@ -75,30 +73,23 @@ impl RateLimiter {
     ) {
         let (elapsed_seconds, recent_cost) = self.sample_appended_cost(replica, lane);
         let peer_limit = self.update_backlogs(replica, peers, lane, recent_cost);
-        let own_limit = is_far_behind.then(|| (replica.name.clone(), RateLimit::MINIMUM));
-        let Some((name, limit)) = own_limit.or(peer_limit) else {
+        let own_limit = is_far_behind.then(|| (replica.name.clone(), 0.0));
+        let Some((name, cluster_rate)) = own_limit.or(peer_limit) else {
             (self.slowest_hub, self.credit, self.debt) = (None, 0.0, 0.0);
             return;
         };
         let share = (1.0 - EQUAL_FRACTION) * (self.own_cost / self.total_cost.max(1.0)).min(1.0)
             + EQUAL_FRACTION / (1 + peers.list_members().count()) as f64;
-        let mut min_rate = match lane {
+        let rate = (cluster_rate * share).max(match lane {
             Lane::Small => MIN_SMALL_RATE,
             Lane::Bulk => replica.tuning.min_bulk_rate,
-        };
-        if limit.is_backlog_critical {
-            min_rate *= CRITICAL_RATE_FRACTION;
-        }
-        let rate = (limit.cluster_rate * share).max(min_rate);
+        });
         if self.credit < self.debt && replica.now >= self.next_warning_time {
             self.next_warning_time = replica.now + WARNING_INTERVAL;
             replica.log_warning(format!(
                 "limiting pushes to about {rate:.0} bytes a second, because {name} does not keep up with them"
             ));
         }
-        // After a fall of the rate, an earlier push must not stop the small ones for over a second's worth either.
-        self.debt += (-rate - self.credit).max(0.0);
-        self.credit = self.credit.max(-rate);
         let increment = rate * elapsed_seconds;
         let excess = self.credit + increment - rate;
         let repayment = self.debt.min(excess.max(increment / 2.0));
@@ -129,17 +120,14 @@ impl RateLimiter {
         peers: &Peers,
         lane: Lane,
         recent_cost: u64,
-    ) -> Option<(Arc<str>, RateLimit)> {
+    ) -> Option<(Arc<str>, f64)> {
         self.backlogs.retain(|name, _| peers.can_confirm(name));
         let serving_peers = peers.iter().filter(|(_, peer)| peer.can_confirm());
         let limits = serving_peers.filter_map(|(name, peer)| {
             let backlog = self.backlogs.entry(name.clone()).or_default();
-            let limit = backlog.update_rate_limit(replica, lane, peer, recent_cost)?;
-            Some((name.clone(), limit))
+            let rate = backlog.update_rate_limit(replica, lane, &peer.durable, recent_cost)?;
+            Some((name.clone(), rate))
         });
-        limits.min_by(|(_, left), (_, right)| {
-            (right.is_backlog_critical.cmp(&left.is_backlog_critical))
-                .then(left.cluster_rate.total_cmp(&right.cluster_rate))
-        })
+        limits.min_by(|left, right| left.1.total_cmp(&right.1))
     }
 }
