@@ -169,6 +169,32 @@ pub(super) fn list_hubs_without_changes(
     })
 }
 
+/// Returns the names of the removed hubs that answer in a state other than `draining` or `removed`. No change reaches them.
+pub(super) fn list_running_removed_hubs(
+    cluster: &ClusterDirectory,
+    membership: &Membership,
+) -> Vec<String> {
+    // The members' configurations drop a removed hub's address, and its own keeps it.
+    let hubs = Vec::from_iter(membership.list_removed_hubs().map(|hub| {
+        let config = cluster.load_hub_config(&hub.name).ok().flatten();
+        let mut known_hubs = config.into_iter().flat_map(|config| config.hubs);
+        (known_hubs.find(|known| known.name == hub.name)).unwrap_or(hub)
+    }));
+    // Their keys may have leaked, so they get no token.
+    let config = ClientConfig {
+        token: String::new(),
+        ..cluster.admin.client.clone()
+    };
+    let results = map_hubs(&hubs, |hub| {
+        let client = HubClient::connect_to_address(&config, hub.clone(), PROBE_TIMEOUT).ok()?;
+        let error = client.check_health().err();
+        let state = error.and_then(|mut error| error.details.remove("state"));
+        let state = state.and_then(|state| serde_json::from_value(state).ok());
+        (!matches!(state, Some(NodeState::Draining | NodeState::Removed))).then(|| hub.name.clone())
+    });
+    results.into_iter().flatten().collect()
+}
+
 fn sign_changes(cluster: &ClusterDirectory, changes: &[AdminChange]) -> ApiResult<Vec<Record>> {
     let key = AdminKey::from_seed(&cluster.admin.admin_private_key);
     let records = changes

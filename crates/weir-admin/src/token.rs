@@ -24,7 +24,8 @@ use weir_sync::{Access, AdminChange, Membership, NodeState, Token, hash_token};
 
 use super::directory::{ClusterDirectory, DirectoryOption, is_present, remove_file_durably};
 use super::membership::{
-    ClusterView, connect_as_admin, has_stored_changes, list_hubs_without_changes, publish_changes,
+    ClusterView, connect_as_admin, has_stored_changes, list_hubs_without_changes,
+    list_running_removed_hubs, publish_changes,
 };
 use super::revocations::{list_lost_tokens, record_created_token, record_revoked_token};
 use super::status::map_hubs;
@@ -408,6 +409,7 @@ fn revoke_token(name: &str, path: &Path, context: &CommandContext) -> ApiResult<
         &draining_hubs,
         &changes,
     ));
+    pending_hubs.extend(list_running_removed_hubs(&cluster, &view.membership));
     // A leaked token must not wait for absent hubs, so this check comes after the revocation.
     view.check_complete().map_err(|error| {
         error.with_context(format!(

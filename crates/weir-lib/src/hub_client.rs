@@ -101,7 +101,7 @@ impl HubClient {
     }
 
     /// Fails unless the hub acknowledges pushes. Any other may lack the newest ones.
-    pub(crate) fn check_health(&self) -> ApiResult<()> {
+    pub fn check_health(&self) -> ApiResult<()> {
         self.copy_body(self.send_request("/healthz")?, &mut io::sink())
     }
 

@@ -173,6 +173,16 @@ impl Membership {
         self.list_hubs().into_iter().chain(draining_hubs)
     }
 
+    /// Returns the hubs whose removal has ended. The address of one is empty if no configuration has it.
+    pub fn list_removed_hubs(&self) -> impl Iterator<Item = HubAddress> {
+        (self.removed_hubs.keys())
+            .filter(|name| !self.is_member(name) && !self.is_draining(name))
+            .map(|name| HubAddress {
+                name: name.clone(),
+                address: self.find_address(name).cloned().unwrap_or_default(),
+            })
+    }
+
     /// Returns the current members, sorted by name.
     pub fn list_hubs(&self) -> Vec<HubAddress> {
         self.added_hubs

@@ -1,6 +1,9 @@
 //! A removal without `--force` leaves no push that depends on the removed hub.
 
+use std::time::Duration;
+
 use weir_format::Lane;
+use weir_lib::HubClient;
 use weir_node::{AdminConfig, WireClient};
 use weir_protocol::{BranchRequest, LockAction, LockRequest};
 use weir_sync::{AdminChange, AdminKey, Removal};
@@ -137,6 +140,37 @@ fn revocation_lists_a_draining_hub_that_has_missed_it() {
     network.heal();
     cluster.wait_for_state("hub-3", weir_sync::NodeState::Removed);
     wait_until("hub-3 has the revocation", || !is_pending("other"));
+}
+
+#[test]
+fn revocation_lists_a_removed_hub_only_while_it_runs() {
+    let cluster = Cluster::start(3);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    let old_config = cluster.load_client_config();
+    let list_pending_hubs = || {
+        let outcome = cluster.run_admin_command(&["token", "revoke", "default"]);
+        let names = outcome.expect_json()["pending_hubs"].clone();
+        serde_json::from_value::<Vec<String>>(names).unwrap()
+    };
+    let is_pending = || list_pending_hubs().contains(&"hub-3".into());
+    network.isolate_hub("hub-3");
+    cluster.kill_hub("hub-3");
+    wait_until("the stopped hub is removed", || {
+        let outcome = cluster.run_cluster_command(&["remove-hub", "hub-3", "--force"]);
+        assert!(matches!(outcome.exit_status, Some(0 | 4)));
+        outcome.exit_status == Some(0)
+    });
+    assert!(!is_pending());
+
+    let hub = cluster.spawn_hub("hub-3");
+    wait_until("hub-3 accepts the revoked token", || {
+        HubClient::connect(&old_config, "hub-3", Duration::from_secs(10))
+            .is_ok_and(|client| client.get_status().is_ok())
+    });
+    wait_until("hub-3 is pending", is_pending);
+    drop(hub);
+    assert!(!is_pending());
 }
 
 #[test]
