@@ -119,8 +119,10 @@ fn encrypt_secret(secret: &str, path: &Path) -> Option<String> {
     if key_ancestor.metadata().ok()?.uid() != rustix::process::geteuid().as_raw() {
         return None;
     }
-    if !key_path.exists() {
-        create_key(&key_path).ok()?;
+    match fs::metadata(&key_path) {
+        Err(_) => create_key(&key_path).ok()?,
+        Ok(metadata) if is_truncated_key(&metadata) => replace_truncated_key(&key_path).ok()?,
+        Ok(_) => {}
     }
     let nonce: [u8; NONCE_LEN] = rand::random();
     let mut ciphertext = secret.as_bytes().to_vec();
@@ -181,4 +183,19 @@ fn create_key(key_path: &Path) -> io::Result<()> {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
         _ => sync_parent_directory(key_path),
     }
+}
+
+fn is_truncated_key(metadata: &fs::Metadata) -> bool {
+    metadata.is_file() && metadata.len() < KEY_BYTES as u64
+}
+
+/// Such a file decrypts nothing. Its lock keeps a second process from replacing the new key.
+fn replace_truncated_key(key_path: &Path) -> io::Result<()> {
+    let old_file = File::options().write(true).open(key_path)?;
+    old_file.lock()?;
+    if is_truncated_key(&fs::metadata(key_path)?) {
+        let key: [u8; KEY_BYTES] = rand::random();
+        replace_private_file(key_path, |file| file.write_all(&key))?;
+    }
+    sync_parent_directory(key_path)
 }

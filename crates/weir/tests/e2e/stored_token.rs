@@ -216,6 +216,27 @@ fn copy_without_attributes_has_the_token_only_for_the_user_with_the_key() {
 }
 
 #[test]
+fn truncated_key_file_is_replaced() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-git", "--no-daemon"]);
+    for length in [0, 31] {
+        let state_directory = cluster.get_root().join(format!("state-{length}"));
+        let run_pull = |agent: &Agent| {
+            let mut command = agent.build_command(&["--json", "pull"]);
+            command.env("XDG_STATE_HOME", &state_directory).run()
+        };
+        fs::create_dir_all(state_directory.join("weir")).unwrap();
+        fs::write(state_directory.join("weir/token-key"), vec![1; length]).unwrap();
+        run_pull(&agent).expect_json();
+        let copy = Agent::new(cluster.get_root().join(format!("copy-{length}")), "copy");
+        let mut command = Command::new("cp");
+        command.arg("-r").args([&agent.directory, &copy.directory]);
+        command.run().expect_success();
+        run_pull(&copy).expect_json();
+    }
+}
+
+#[test]
 fn command_of_root_keeps_the_encrypted_token_of_the_owner() {
     if !rustix::process::geteuid().is_root() {
         return;
