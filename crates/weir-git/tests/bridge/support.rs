@@ -26,7 +26,7 @@ impl Leaf {
         let store = writer.store().clone();
         Self {
             history: History::new(Arc::new(store.clone())),
-            catalog: StoreCatalog(store.clone()),
+            catalog: StoreCatalog::new(store.clone()),
             store,
             sink: StoreSink::new(writer),
         }

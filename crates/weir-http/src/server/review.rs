@@ -122,7 +122,7 @@ pub(super) async fn match_import(
 ) -> HttpResult {
     let content = body.read_json().await?;
     let find_matches = move |queries: &LocalQueries| {
-        let catalog = StoreCatalog(queries.store().clone());
+        let catalog = StoreCatalog::new(queries.store().clone());
         let matches = weir_git::match_import(&parse_json(&content)?, &catalog, queries.history())?;
         Ok(create_json_response(&matches))
     };

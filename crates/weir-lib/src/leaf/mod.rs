@@ -168,8 +168,8 @@ impl Leaf {
             directory,
             connectivity,
             trees,
+            catalog: StoreCatalog::from_queries(&queries),
             queries,
-            catalog: StoreCatalog(node.store().clone()),
             node,
             stored_token,
             sandboxes: SandboxedTrees::default(),
@@ -190,6 +190,7 @@ impl Leaf {
 
     /// Returns the leaf as the sandboxed tree at `root` uses it, with the identity of `node`.
     pub(crate) fn create_view(&self, node: LeafHandle, root: &Path) -> Self {
+        let queries = self.queries.clone().with_identity(node.get_identity());
         Leaf {
             directory: root.join(LEAF_DIRECTORY),
             connectivity: self.connectivity,
@@ -197,8 +198,8 @@ impl Leaf {
             git_directories: GitDirectories::default(),
             git_packs: self.git_packs.clone(),
             sandboxes: SandboxedTrees::default(),
-            queries: self.queries.clone().with_identity(node.get_identity()),
-            catalog: StoreCatalog(node.store().clone()),
+            catalog: StoreCatalog::from_queries(&queries),
+            queries,
             node,
             write_access: self.write_access.clone(),
             stored_token: StoredToken::create_absent(),

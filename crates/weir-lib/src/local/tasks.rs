@@ -116,7 +116,8 @@ impl LocalQueries {
         let (mut examined_count, mut page_bytes) = (0, 0);
         loop {
             let batch_size = HEAD_BATCH_SIZE.min(limit - page.leaves.len());
-            let mut batch = read_heads_page(&self.store, query, cursor, batch_size)?;
+            let batch = read_heads_page(&self.store, query, cursor, batch_size)?;
+            let mut batch = self.undo_withheld_closes(query, batch)?;
             examined_count += batch.leaves.len();
             if let Some(path) = &path {
                 self.retain_changing_heads(&mut batch.leaves, path)?;
@@ -130,7 +131,7 @@ impl LocalQueries {
             }
             page.leaves.append(&mut batch.leaves);
             page.next_cursor = batch.next_cursor;
-            let is_full = page.leaves.len() == limit
+            let is_full = page.leaves.len() >= limit
                 || page_bytes >= MAX_PAGE_BYTES
                 || examined_count >= MAX_PAGE_SIZE
                 || Instant::now() >= deadline;

@@ -2,6 +2,7 @@
 //!
 //! The hubs may refuse those trees' tokens for good, so such a manifest retires and closes nothing for this tree.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
 use weir_format::Id;
@@ -113,6 +114,32 @@ impl LocalQueries {
     /// Returns the heads of `branch`, or else of any, that only a withheld manifest has closed.
     pub(super) fn list_reopened_heads(&self, branch: Option<&str>) -> ApiResult<Vec<Head>> {
         self.list_covered_heads(&self.list_withheld_heads(branch, true)?)
+    }
+
+    /// As [`weir_store::Store::list_heads`], with the heads that withheld manifests close in place of those manifests.
+    pub(crate) fn list_heads_without_withheld_closes(
+        &self,
+        branch: Option<&str>,
+        open_only: bool,
+    ) -> ApiResult<Vec<Head>> {
+        let query = HeadQuery {
+            branch,
+            open_only,
+            after: None,
+        };
+        let mut heads = self.store.list_heads(query, usize::MAX)?;
+        let closing_ids = self.list_withheld_heads(branch, true)?;
+        if !closing_ids.is_empty() {
+            heads.retain(|head| !closing_ids.contains(&head.id));
+            heads.extend(self.list_covered_heads(&closing_ids)?);
+            heads.sort_by_cached_key(|head| {
+                (
+                    head.branch.clone(),
+                    Reverse((head.time_microseconds, head.id)),
+                )
+            });
+        }
+        Ok(heads)
     }
 
     /// Whether the manifest `id` is an open head, or only withheld manifests keep it from being one. Or it is a closed head.

@@ -9,7 +9,7 @@ use weir_format::limits::MAX_MANIFEST_BYTES;
 use weir_format::{FormatError, Id, Reference, parse_records};
 use weir_git::{Catalog, ImportQuery, TimeQuery};
 use weir_history::{GraphNode, RecordSink, Repository};
-use weir_store::{Head, HeadQuery};
+use weir_store::Head;
 use weir_sync::HubAddress;
 
 use super::branch::refresh_tips;
@@ -160,12 +160,7 @@ impl Operation for StoreRequest {
                 ref branch,
                 open_only,
             } => {
-                let query = HeadQuery {
-                    branch: branch.as_deref(),
-                    open_only,
-                    after: None,
-                };
-                let heads = store.list_heads(query, usize::MAX)?;
+                let heads = catalog.list_heads(branch.as_deref(), open_only)?;
                 result.heads = heads.into_iter().map(SerializedHead).collect();
             }
             Self::ListOpenHeads { ref prefix, limit } => {

@@ -50,7 +50,7 @@ fn store_concurrent_import(
     let store = writer.store().clone();
     let history = History::new(Arc::new(store.clone()));
     let bridge = Bridge {
-        store: &StoreCatalog(store.clone()),
+        store: &StoreCatalog::new(store.clone()),
         history: &history,
         report_progress: &|_| Ok(()),
     };

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::support::{Host, Sandbox};
 use crate::reclone::restored_hubs::{create_backup, restore_hubs};
-use crate::support::{get_string, wait_until};
+use crate::support::{collect_field, get_string, wait_until};
 
 const SCOPE: [&str; 2] = ["--branch=main", "--depth=1"];
 
@@ -356,6 +356,26 @@ fn a_close_that_the_hubs_refuse_changes_no_head_and_no_landing_of_another_tree()
     assert_eq!(heads["leaves"][1]["id"], fork_id, "{heads}");
     assert_eq!(second.run_json("status")["unlanded"][0]["id"], fork_id);
     assert_eq!(second.run_json("push")["landed"], true);
+}
+
+#[test]
+fn a_close_that_the_hubs_refuse_hides_no_head_from_a_listing_or_an_export() {
+    let Some(host) = Host::start() else { return };
+    let reader = host.add_sandbox_with("reader", &["--read-only"], None);
+    let author = host.add_sandbox("author");
+    let id = push_task(&author, "task");
+    (reader.try_json(&format!("close {id} --push"))).expect_error(1, "forbidden");
+
+    for option in ["--long", "--path=task", "--open --long --limit=1"] {
+        let heads = author.run_json(&format!("heads --branch task {option}"));
+        assert_eq!(collect_field(&heads["leaves"], "id"), [&*id], "{option}");
+    }
+    let heads = author.run_json("heads --branch task --path=README");
+    assert_eq!(heads["leaves"], json!([]));
+    let report = host.leaf.run_json(&["git", "export", "../exported"]);
+    let expected_ref = json!({"ref": "refs/heads/task", "id": id});
+    let refs = report["refs"].as_array().unwrap();
+    assert!(refs.contains(&expected_ref), "{report}");
 }
 
 #[test]
