@@ -35,7 +35,7 @@ pub use self::error::{GitError, Result};
 pub use self::export::{ExportReport, ExportedRef, ObjectFormat};
 pub use self::import::{
     ImportMatcher, ImportMatches, ImportOptions, ImportQuery, ImportReport, ImportedBranch,
-    ImportedTag, match_import,
+    ImportedTag, build_push_landing_message, match_import,
 };
 pub use self::lfs::{LfsStore, Pointer as LfsPointer};
 pub use self::mirror::{

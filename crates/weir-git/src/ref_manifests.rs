@@ -6,7 +6,7 @@ use weir_format::{Id, LandingNumber, Manifest, ManifestHeader};
 use weir_history::{DELETED_REF_VALUE, RecordSink, Tree};
 use weir_protocol::BranchRecord;
 
-use crate::commit::{REF_EXTENSION, is_from_git};
+use crate::commit::{REF_EXTENSION, is_from_git, is_imported};
 use crate::export::find_landed_source;
 use crate::{Bridge, ImportMatches, Result, Warning, WarningKind, skip_ref_manifests};
 
@@ -50,7 +50,7 @@ impl RefManifestWriter<'_> {
         let history = self.bridge.history;
         let tree = history.load_tree(tip)?;
         let mut id = tip;
-        if get_header(&tree).branch != branch {
+        if needs_pointer(&tree, branch) {
             let pointer = build_manifest(&tree, branch, RefAction::Point, get_time(&tree))?;
             id = pointer.id();
             if !self.bridge.is_visible(id)? {
@@ -97,7 +97,9 @@ impl RefManifestWriter<'_> {
             }
         }
         for head in heads.iter().filter(|head| !head.closed) {
+            // A pointer retires `tip` itself.
             if head.id != kept_id
+                && head.id != tip
                 && Some(head.id) != protected_tip
                 && history.find_independent_heads(&[skip_ref_manifests(history, head.id)?, tip])?
                     == [tip]
@@ -182,8 +184,7 @@ impl RefManifestWriter<'_> {
         }
 
         let mut change = HeadChange::default();
-        // An export takes a commit on `tags/NAME` for one that only the tag reaches.
-        let is_usable = |&(_, id): &(i64, Id)| id != tip_id || !branch.starts_with("tags/");
+        let is_usable = |&(_, id): &(i64, Id)| id != tip_id || !needs_pointer(tip, branch);
         if let Some((_, id)) = candidate
             .filter(is_usable)
             .filter(|_| candidate > newest_other)
@@ -266,7 +267,7 @@ impl Bridge<'_> {
         }
         let tree = self.history.load_tree(tip)?;
         let mut id = tip;
-        if get_header(&tree).branch != branch {
+        if needs_pointer(&tree, branch) {
             id = build_manifest(&tree, branch, RefAction::Point, get_time(&tree))?.id();
         }
         let heads = self.store.list_heads(Some(branch), false)?;
@@ -320,6 +321,13 @@ impl Bridge<'_> {
 
 fn get_header(tree: &Tree) -> &ManifestHeader {
     tree.layers()[0].header()
+}
+
+/// Returns whether the commit of `tree` cannot be the head of the git branch `branch` itself. An export takes an imported
+/// commit that is the head of `tags/NAME` for one that only the tag reaches.
+fn needs_pointer(tree: &Tree, branch: &str) -> bool {
+    let header = get_header(tree);
+    header.branch != branch || (branch.starts_with("tags/") && is_imported(header))
 }
 
 fn get_time(tree: &Tree) -> i64 {

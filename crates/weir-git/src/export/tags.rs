@@ -1,6 +1,6 @@
 //! Exporting tags.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::Write;
 
 use bstr::ByteSlice;
@@ -8,7 +8,7 @@ use weir_format::Id;
 use weir_protocol::{Tag, is_remote_branch_name};
 
 use super::{ExportedRef, check_ref_name};
-use crate::commit::{CommitText, parse_identity_time};
+use crate::commit::{CommitText, is_imported, parse_identity_time};
 use crate::process::{GitRepository, join_lines};
 use crate::tags::{TAG_PREFIX, split_annotation, write_tag_objects};
 use crate::{Bridge, Result, Warning, WarningKind, skip_ref_manifests};
@@ -20,6 +20,8 @@ pub(crate) struct ExportedTags {
     /// How many other tags name a commit that is not visible.
     pub absent_count: usize,
     ref_names: BTreeSet<String>,
+    /// For [`Self::replaces_head`].
+    replaced_heads: HashSet<Id>,
 }
 
 impl ExportedTags {
@@ -28,7 +30,7 @@ impl ExportedTags {
         let mut tags = bridge.store.list_tags()?;
         tags.sort_by_key(|tag| tag.time);
         let (mut exported, mut used_names) = (Vec::new(), BTreeSet::new());
-        let mut absent_count = 0;
+        let (mut absent_count, mut replaced_heads) = (0, HashSet::new());
         let records = bridge.store.list_branch_records()?;
         let protected_branches: BTreeSet<&str> = records
             .iter()
@@ -55,6 +57,11 @@ impl ExportedTags {
             } else {
                 used_names.insert(ref_name.clone());
                 let id = skip_ref_manifests(bridge.history, tag.target)?;
+                let manifest = bridge.history.read_manifest(tag.target)?;
+                let header = manifest.header();
+                if is_imported(header) && header.branch.strip_prefix("tags/") == Some(&tag.name) {
+                    replaced_heads.insert(tag.target);
+                }
                 exported.push((ExportedRef { ref_name, id }, tag));
             }
         }
@@ -67,6 +74,7 @@ impl ExportedTags {
             tags: exported,
             absent_count,
             ref_names: used_names,
+            replaced_heads,
         })
     }
 
@@ -81,13 +89,10 @@ impl ExportedTags {
             .collect()
     }
 
-    /// Returns whether `head` is on `branch` only because an import found it through a tag.
-    pub(crate) fn replaces_head(&self, branch: &str, head: Id) -> bool {
-        branch.strip_prefix("tags/").is_some_and(|name| {
-            self.tags
-                .iter()
-                .any(|(_, tag)| tag.name == name && tag.target == head)
-        })
+    /// Returns whether `head` is on its branch only because an import found it through a tag. The head of a git branch
+    /// below `tags/` is a pointer, and never the imported commit.
+    pub(crate) fn replaces_head(&self, head: Id) -> bool {
+        self.replaced_heads.contains(&head)
     }
 
     /// Writes the object of each tag that can be added to `existing_names`, and returns the id for its ref.

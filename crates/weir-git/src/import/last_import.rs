@@ -2,11 +2,31 @@
 
 use std::collections::BTreeMap;
 
-use weir_format::Id;
+use weir_format::{Id, ManifestHeader};
 use weir_history::{History, HistoryError};
 
 use crate::commit::is_from_git;
 use crate::{Result, skip_ref_manifests};
+
+/// Ends the message of a landing whose source git has pushed to the landing's branch, although it is on another.
+const GIT_PUSH_TRAILER: &str = "\n\nLanded-By: git push";
+
+/// Returns the message for the landing of a git push to `branch`, or `None` for the default one. An import learns only from
+/// this message that git's `branch` had a commit which is on `source_branch`.
+pub fn build_push_landing_message(source_branch: &str, branch: &str) -> Option<String> {
+    (source_branch != branch)
+        .then(|| format!("Merge {source_branch} into {branch}{GIT_PUSH_TRAILER}"))
+}
+
+/// Returns the manifest that git had on the branch of the manifest `id` with `header`, if that manifest shows one.
+fn find_git_tip(id: Id, header: &ManifestHeader) -> Option<Id> {
+    if is_from_git(header) {
+        return Some(id);
+    }
+    let is_git_push =
+        header.get_landing_term().is_some() && header.message.ends_with(GIT_PUSH_TRAILER);
+    header.parents.last().copied().filter(|_| is_git_push)
+}
 
 /// Returns the git commit that came last to `branch`, whose tip is `tip`, from a git branch of that name. It may have landed
 /// as an ancestor of a resolution or of a task. Commits of one landing rank by generation.
@@ -24,10 +44,10 @@ pub(super) fn find_last_import(history: &History, branch: &str, tip: Id) -> Resu
         let manifest = history.read_manifest(id)?;
         let header = manifest.header();
         if header.branch == branch
-            && is_from_git(header)
+            && let Some(git_tip) = find_git_tip(id, header)
             && last_import.is_none_or(|(last_depth, _)| depth < last_depth)
         {
-            last_import = Some((depth, id));
+            last_import = Some((depth, git_tip));
         }
         let is_on_mainline = mainline_id == Some(id);
         if is_on_mainline {

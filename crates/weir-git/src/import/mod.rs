@@ -21,6 +21,7 @@ use weir_format::{FileState, Id, Manifest, escape_path};
 use weir_history::{RecordSink, Tree, check_header_credentials};
 use weir_protocol::Tag;
 
+pub use self::last_import::build_push_landing_message;
 pub use self::matches::{ImportMatcher, ImportMatches, ImportQuery, match_import};
 use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;

@@ -292,11 +292,9 @@ impl Mirror {
         let mut selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
         self.update_tags(bridge, state, &selection.protected_names)
             .map_err(mark_retryable)?;
-        selection.heads.retain(|name, head| {
-            !state
-                .tags
-                .replaces_head(name.trim_start_matches(BRANCH_PREFIX), *head)
-        });
+        selection
+            .heads
+            .retain(|_, head| !state.tags.replaces_head(*head));
         let mut ids = Vec::new();
         for &head in selection.heads.values() {
             let is_exported = self.id_map.find_commit(head)?.is_some();

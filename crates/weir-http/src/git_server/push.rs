@@ -5,7 +5,9 @@ use std::fs::File;
 use std::time::Duration;
 
 use weir_format::Id;
-use weir_git::{ImportedPush, PushOrder, PushRequest, RefChange, Warning};
+use weir_git::{
+    ImportedPush, PushOrder, PushRequest, RefChange, Warning, build_push_landing_message,
+};
 use weir_history::HistoryError;
 use weir_lib::operations::push::LandingRecord;
 use weir_lib::operations::tag::CreateTagResult;
@@ -158,10 +160,12 @@ fn land_commit(
         .copied()
         .filter(|id| !has_own_source || is_own(id))
     {
+        let manifest =
+            (bridge.history.read_manifest(source)).map_err(|error| describe_error(error.into()))?;
         let request = LandingRequest {
             source,
             branch: branch.to_owned(),
-            message: None,
+            message: build_push_landing_message(&manifest.header().branch, branch),
             limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Implied,

@@ -117,6 +117,57 @@ fn commit_that_only_a_tag_reaches_is_no_open_task() {
 }
 
 #[test]
+fn branch_below_tags_is_exported_and_listed_beside_the_tag_of_its_name() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    person.run_git(&["checkout", "-b", "tags/imported", "main"]);
+    let git_id = person.commit_file("version", "");
+    person.run_git(&["tag", "imported"]);
+    for _ in 0..2 {
+        agent.run_json(&["git", "import", "../person", "--push"]);
+        assert_eq!(list_open_heads(&agent, "tags/imported").len(), 1);
+    }
+    start_task(&agent, "tags/committed");
+    agent.write_file("task", "");
+    agent.commit_and_push("Work");
+    agent.run_json(&["tag", "committed"]);
+
+    agent.run_json(&["git", "export", "../exported"]);
+    let refs = run_git(&cluster.get_root().join("exported"), &["show-ref"], b"");
+    for name in ["heads/tags/imported", "tags/imported"] {
+        assert!(refs.contains(&format!("{git_id} refs/{name}\n")), "{refs}");
+    }
+    assert!(refs.contains(" refs/heads/tags/committed\n"), "{refs}");
+    wait_until("the server lists both branches", || {
+        person.list_remote_branches() == ["main", "tags/committed", "tags/imported"]
+    });
+}
+
+#[test]
+fn import_refuses_a_source_that_dropped_a_commit_which_git_pushed_from_another_branch() {
+    let (cluster, agent, _server, person) = start_repository(2);
+    let importer = cluster.clone_agent("importer", &["--branch=main", "--depth=1"]);
+    let import_arguments = ["git", "import", "../person", "--push"];
+    // git's `main` never had a commit that `weir land` has landed.
+    push_branch(&person, "landed");
+    agent.run_json(&["pull"]);
+    agent.run_json(&["checkout", "landed"]);
+    agent.run_json(&["land"]);
+    importer.run_json(&import_arguments);
+
+    push_branch(&person, "dropped");
+    person.run_git(&["push", "origin", "dropped:main"]);
+    agent.run_json(&["pull"]);
+    let dropped_id = list_open_heads(&agent, "dropped").remove(0);
+    person.commit_file("replacement", "");
+    for leaf in [&agent, &importer] {
+        let error = (leaf.try_json(&import_arguments)).expect_error(1, "invalid_state");
+        assert_eq!(error["id"], dropped_id);
+    }
+    person.run_git(&["merge", "--no-edit", "dropped"]);
+    importer.run_json(&import_arguments);
+}
+
+#[test]
 fn report_of_a_landing_names_the_git_id_of_its_merge() {
     let (_cluster, agent, _server, person) = start_repository(2);
     agent.write_file("agent", "");
