@@ -6,18 +6,15 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 
 | Area | Lead |
 |---|---|
-| Tokens | `token revoke` omitted a removed hub from `pending_hubs`, though it was cut off and still accepted the token. Seen once |
 | Tokens | Before `bootstrap`, an empty hub with an intact position file gives `/v1/membership` to a token that was revoked after the backup |
-| Tokens | `bsdtar` stores extended attributes, so its archive of a `--no-git` leaf has the token |
 | Confinement | A confined receiver that overwrites the sender's file counts as editing it, and so closes that head. A restore from before the first confined token knows of none |
 | HTTP | A retransmitted landing may undo a later `unprotect`. A proxy that holds a check result can still replace a later one |
-| Shared leaves | `heads --long` and `--path` hide a head that a refused close retired. `status` counts the commits that a restore lost only after a `push` |
+| Shared leaves | `status` counts the commits that a restore lost only after a `push` |
 | Shared leaves | The host's `push` orders no sandbox's pending cancellation. `git clean -ffdx` in the leaf's tree protects only the leaf's own outbox |
 | Shared leaves | A full leaf's `--discard-removed` keeps a commit on which another lost manifest depends, and ancestors that an earlier reclone no longer records as a sandbox's. A later reclone may push such an ancestor under the leaf's token |
 | Shared leaves | After a kill that loses a close's acknowledgement, the head is open until a hub has answered, and `status` counts the write until the tree has a valid token |
 | git server | Two pushes may both succeed if a late commit arrives and is repeated between the next owner's check and its write. Leases may break across leaders with skewed clocks |
-| Imports | A force push is not noticed if git last moved `main` by `git push NAME:main`. A branch that 0.6.0 closed as the source of such a push returns only with a new commit |
-| Exports | An export omits a branch `tags/v3` beside the tag `v3`. Seen |
+| Imports | A branch that 0.6.0 closed as the source of `git push origin NAME:main` returns only with a new commit |
 
 ## Could be a failure or a stall
 
@@ -25,7 +22,6 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 |---|---|
 | Hubs | Replies that wire clients do not read are bounded for each connection, not in sum. The state machine can still wait for a job in an allocator's arena |
 | Hubs | With links of 20 to 60 kB a second, the limit on pushes lapsed while the link stayed slow, so that hub may miss the 60 s. Seen |
-| Tokens | An empty `token-key` is never replaced, so new leaves silently lack the encrypted copy. Seen |
 | Hubs | Branch streams stay open on healthy hubs while most voters' disks hang. Tags take 2 to 4 s with two hubs down, and fail during slow bulk transfers. A large landing over a slow link delayed another by 8 s |
 | Operator | `--timeout 5` on the last forced removal expired before the revocation. Seen once |
 | Shared leaves | `push --token-file` with an issued token cannot send a commit whose parent landing was lost. A disk without free inodes blocks `worktree remove --force` |
@@ -34,7 +30,6 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 | Tokens | An owner with two state directories, as in a temporary container, replaces the ciphertext of the other, so a copy without attributes works only with the key of the last command |
 | Upgrades | If the binary of 0.6.0 stays at its old path, its mount server cannot restart a killed daemon, and reads give `EIO` until `daemon start`. `cp -a` of a sandbox's tree that 0.6.0 added has a broken `.git` |
 | git server | Pushing 2,500 refs took 53 s. An LFS download whose export takes over 30 s may time out. A branch that once had a commit dated after 9998 cannot be deleted |
-| Working trees | After a hole is punched in a file, a new plain tree refused the commit as possibly damaged, without any fault |
 | Tests | At a load of over 200, several tests timed out while a killed daemon exited. That fits [a thread in `syncfs`](bugs/working-trees/killed-process-keeps-leaf-lock.md), but no stack was taken |
 
 ## Not tested on real processes
@@ -43,12 +38,3 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 - Hundreds of trees, partitions of over three minutes, and imports on a full disk.
 - Leaves on overlayfs, in container images or without root, since tokens became extended attributes.
 - The order of git pushes in a partition with two servers, beyond the one case that was fixed.
-
-## Arguments and test changes without a second reader
-
-- That no rule fixes [a demoted voter](bugs/landing/demoted-voter-cannot-vote.md) or [a removed hub that is rolled back](bugs/landing/removed-hub-is-rolled-back.md).
-- The repairs in [the list of eased checks](bugs/testing/eased-checks.md), which their reader also wrote.
-- The test of a pause over HTTP now resumes on a new connection, because one that was idle during the pause gets 503.
-- The test of a new git config's sync now looks before its rename, because no write in place follows it any more.
-- Two tests of git's monitor now recognize a mounted tree by `.weir/mount`, not by a symlink.
-- The test of a confined token's push ended by requiring that the leaf's `push` succeed while the sandbox's commit was on no hub. It now requires two failures that name the commit, and a remedy that works.

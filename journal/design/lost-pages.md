@@ -43,6 +43,9 @@ journal record. So an untracked file counts only while a commit would take it, a
 A mark follows its content to another path, and ends if the file is edited after the recovery. A file that is outside the tree, or ignored, during the recovery is not marked.
 The `syncfs` is that of the root's file system, and does not cover a volume that is mounted inside the tree.
 
+A hole that a program punches in a text file which is not synced yet is refused as `possibly_damaged`, although there was no fault. That is the documented rule, and stays:
+a failed writeback leaves the same bytes once the page is evicted, and nothing reports it before the next sync. `commit --allow` takes the file, and binary files are exempt.
+
 The tests are in `crates/weir-worktree/src/tests/renames.rs`. They simulate the power loss.
 
 ## Stores through a mapping

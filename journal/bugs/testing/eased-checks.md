@@ -63,7 +63,7 @@ After these changes, 1,500 seeds each of `all`, `data-loss`, `landing` and `roll
 
 ## The changes of 0.6.0
 
-An audit (a model) listed these. A second model, which wrote none of them, read each and gave the verdict. It also made the repairs that name no commit, and those have had no further reader.
+An audit (a model) listed these. A second model, which wrote none of them, read each and gave the verdict. It also made the repairs that name no commit, which [a third model read](#a-further-reading-of-070).
 
 | Change | Verdict | Now |
 |---|---|---|
@@ -101,6 +101,23 @@ The same model read the removed and changed lines of existing tests and checkers
 | Two tests of the old index of landings went with it: a landed copy of an import, and near heads | The new index has a comparison with the walk that includes imports, and a bound on reads. Neither names those cases |
 | 2d04b0bc: restored hubs need not refuse a revoked token's connection before bootstrap | The assertion went with a fix of this release that was undone |
 | ba838d84: the simulator's coverage is judged on 100 seeds, not 20 | As strict: still one of each kind of work for each seed |
+
+## A further reading of 0.7.0
+
+A model that wrote none of these read each diff beside the product's code. One change was weaker.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 0af8ce2d: the test of a new git config's sync looks before its rename | The old check was wrong, but the new one was weaker. Its trace gained the renames, whose paths and directories could satisfy the three searches that stand for a sync | Those searches read only the syncs. The product passes |
+| 10dfda25: `token` commands may fail while the checker keeps two hubs stopped | The old check was wrong: `create` and `revoke` both need all hubs but one, as documented. One stopped hub, a final error, and the time from 60 s after the restart still count | Kept |
+| 5b6810c1: `a_hung_hub_delays_heavy_load_only_while_...` no longer requires the delay | The old assertion required the bug. The full rate after 33 s is still asserted, and the full rate before that became an expected failure. It excuses nothing that is not a known issue | Kept |
+| f9940dc1: a pause is resumed over HTTP on a new connection | Fair. The 503 on an idle one is [the cost of a fix](../landing/retransmitted-request-replaces-a-later-result.md), has a test of its own, and the result's assertion is the same | Kept |
+| 48c0386e: two tests of git's monitor recognize a mounted tree by `.weir/mount` | Right, and as strict: a mounted tree again has to open exactly the expected directories | Kept |
+| a4086d3d: the leaf's `push` fails after a confined token's commit was dropped | Stricter. The old test required a success while a commit was on no hub | Kept |
+| 618b5b08, 92c74199, c803170e: the repairs of the audit of 0.6.0 | Each narrows a waiver or restores an assertion. The router no longer sends a wait for a commit to identities that did not write it, which is less coverage of those waits and no waiver | Kept |
+
+It also followed the arguments that no rule fixes [a demoted voter](../landing/demoted-voter-cannot-vote.md) or [a removed hub that is rolled back](../landing/removed-hub-is-rolled-back.md), and ran no model.
+Both hold: in each, two runs that need different answers give the hubs the same files and messages. The first shows only that the rule cannot be chosen after the demotion, as its entry says, so that bug stays open.
 
 ## New tests
 

@@ -5,7 +5,7 @@
 **Cause.** The checker killed two of four hubs, and needed 80 s to read their disks before it started them again. While two hubs are down, a revocation fails with a retryable error, as documented, since they may hold a newer token.
 The checker excused such a period only for requests that need a leader, or if fewer than two hubs ran.
 
-**Fix.** It also excuses `token` commands while it keeps two or more hubs stopped, and for 60 s afterwards. With one stopped hub they still count. This relaxes a check, and has had no second reader.
+**Fix.** It also excuses `token` commands while it keeps two or more hubs stopped, and for 60 s afterwards. With one stopped hub they still count. This relaxes a check, which [a second reader accepted](eased-checks.md#a-further-reading-of-070).
 
 **Left.** Why the reading took 80 s is unknown. That run of the end-to-end tests took 764 s, and the two before it about 475 s.
 

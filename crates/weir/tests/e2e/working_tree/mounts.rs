@@ -743,6 +743,10 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
     let old_length = fs::read_to_string(&trace_path).unwrap().len();
     leaf.commit_and_push("Push");
     let trace = fs::read_to_string(&trace_path).unwrap();
+    // A rename names its paths and directories too, and syncs nothing.
+    let select_syncs = |text: &str| {
+        String::from_iter((text.split_inclusive('\n')).filter(|line| line.contains("sync(")))
+    };
     let is_config_synced = trace
         .split_once("/git/config\"")
         .is_some_and(|(before, after)| {
@@ -752,13 +756,17 @@ fn external_tools_show_that_a_new_git_config_and_a_pushed_commits_entry_are_sync
                 .skip(1)
                 .filter(|line| line.contains("/git/weir/new-file"));
             calls.next().is_some_and(|line| line.contains("fdatasync("))
-                && after.contains("/.weir/git>")
+                && select_syncs(after).contains("/.weir/git>")
         });
-    let is_synced = [is_config_synced, trace.contains("/.weir/state/")];
+    let is_synced = [
+        is_config_synced,
+        select_syncs(&trace).contains("/.weir/state/"),
+    ];
     leaf.run_json(&["worktree", "remove", "../new"]);
     assert_eq!(is_synced, [true, true], "{trace}");
     let marker_directory = format!("<{}/.weir>", leaf.directory.display());
-    let (commit_trace, _) = trace[old_length..].split_once("/.weir/state/").unwrap();
+    let new_syncs = select_syncs(&trace[old_length..]);
+    let (commit_trace, _) = new_syncs.split_once("/.weir/state/").unwrap();
     assert!(
         commit_trace
             .split_once(&marker_directory)
