@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::slice;
+use std::time::{Duration, Instant};
 
 use weir_console::context::CommandContext;
 use weir_lib::{ApiError, ApiResult, ErrorCode};
@@ -26,6 +27,12 @@ use super::revocations::{
     list_lost_hubs, list_missing_revocations, record_lost_hub, record_removed_hub,
 };
 use super::status::ClusterStatus;
+
+/// How long a broken link must last to refuse a removal. After a partition, two hubs can dial each other at once, and
+/// then close both connections and dial again.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each poll costs every hub a TLS handshake.
+const RECONNECT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A hub to add. Without an address it gets a free loopback port, and is started.
 #[derive(Clone, Debug)]
@@ -73,7 +80,8 @@ impl Reconfiguration {
     /// loopback hub serves.
     pub(crate) fn apply(&self, path: &Path, context: &CommandContext) -> ApiResult<ClusterStatus> {
         let mut cluster = ClusterDirectory::open_locked(path, context)?;
-        let result = ClusterView::fetch(&cluster)
+        let result = self
+            .fetch_view(&cluster, context)
             .and_then(|view| self.check_listed_hubs(&cluster, &view).map(|()| view));
         let mut view = match result {
             Ok(view) => view,
@@ -113,7 +121,7 @@ impl Reconfiguration {
             addition.apply_step(&mut cluster, &view, None, context)?;
             let hub = cluster.admin.client.find_hub(&hub.name)?;
             wait_until_serving(&cluster, slice::from_ref(hub), Vec::new(), context)?;
-            view = ClusterView::fetch(&cluster)?;
+            view = self.fetch_view(&cluster, context)?;
         }
         // Two removals of live hubs could each count the other's hub as one that remains.
         let mut lock = None;
@@ -130,7 +138,7 @@ impl Reconfiguration {
                 cluster.list_members(&view.membership),
                 context,
             )?);
-            view = ClusterView::fetch(&cluster)?;
+            view = self.fetch_view(&cluster, context)?;
         }
         self.apply_step(&mut cluster, &view, lock, context)?;
         let mut status = wait_for_leader(&cluster, context)?;
@@ -139,6 +147,27 @@ impl Reconfiguration {
             .hubs
             .retain(|hub| Some(&hub.name) != self.removed_name.as_ref());
         Ok(status)
+    }
+
+    /// Fetches the cluster's state, repeatedly for up to [`RECONNECT_TIMEOUT`] while a broken link refuses the change.
+    fn fetch_view(
+        &self,
+        cluster: &ClusterDirectory,
+        context: &CommandContext,
+    ) -> ApiResult<ClusterView> {
+        let deadline = Instant::now() + RECONNECT_TIMEOUT.min(context.get_timeout());
+        loop {
+            let view = ClusterView::fetch(cluster)?;
+            let names = Vec::from_iter(view.states.keys().map(String::as_str));
+            let is_refused = view.links.describe_missing_link(&names).is_some()
+                && self
+                    .make_plan(cluster, &view)
+                    .is_err_and(|error| error.code == ErrorCode::Unavailable);
+            if !is_refused || Instant::now() >= deadline {
+                return Ok(view);
+            }
+            std::thread::sleep(RECONNECT_POLL_INTERVAL);
+        }
     }
 
     /// Fails an addition if only recovering hubs answer, and they know nothing of another hub that `cluster` lists. An

@@ -1,6 +1,6 @@
 //! Queries and the operator's commands beside hubs that answer, but are cut off from their peers, or are silent.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use weir_node::AdminConfig;
@@ -119,9 +119,12 @@ fn wait_and_removal_name_a_broken_link_on_which_the_other_hubs_would_depend() {
         sender != "hub-1" && receiver != "hub-1"
     });
     wait_until_cut_off(&cluster, "hub-2", "hub-3");
+    let start_time = Instant::now();
     let error = cluster
         .run_cluster_command(&["remove-hub", "hub-1"])
         .expect_error(4, "unavailable");
+    // A single status does not tell a broken link from a connection that is being replaced.
+    assert!(start_time.elapsed() >= Duration::from_secs(3));
     assert!(
         get_string(&error, "message").contains("hub-2 and hub-3"),
         "{error}"
