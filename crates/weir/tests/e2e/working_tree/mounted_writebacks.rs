@@ -33,7 +33,8 @@ impl SmallDisk {
     }
 
     fn free_space(&self) {
-        fs::remove_file(self.0.join("padding")).unwrap();
+        // An unlink frees nothing while another test's child process holds a descriptor, between its fork and its exec.
+        File::create(self.0.join("padding")).unwrap();
     }
 }
 
