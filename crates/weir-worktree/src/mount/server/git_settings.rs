@@ -90,8 +90,15 @@ pub(super) fn open_served_file(
     }
     let is_exact = sees_only_served_directories(shared, requester) == Some(true)
         && is_index_trusted(shared) == Some(true);
-    let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
-    reply.opened(FileHandle(is_exact.into()), flags);
+    // The page cache has the usual content, which then needs no request. The other one bypasses it.
+    let cache_flag = match is_exact {
+        true => FopenFlags::FOPEN_KEEP_CACHE,
+        false => FopenFlags::FOPEN_DIRECT_IO,
+    };
+    reply.opened(
+        FileHandle(is_exact.into()),
+        cache_flag | FopenFlags::FOPEN_NOFLUSH,
+    );
 }
 
 pub(super) fn read_served_file(handle: FileHandle, offset: u64, length: u32, reply: ReplyData) {
