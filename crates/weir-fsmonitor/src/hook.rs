@@ -9,17 +9,22 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 use std::{env, fs, io, sync, thread};
 
 use crate::index::{CachedPaths, has_leading_tree_extension};
 use crate::mounts::read_mounts;
-use crate::protocol::{REPLY_TIMEOUT, Reply, Request, SOCKET_NAME, encode_identity};
+use crate::protocol::{
+    REPLY_TIMEOUT, Reply, Request, SERVED_DIRECTORY_NAME, SOCKET_NAME, encode_identity,
+};
 
 /// git invalidates the listing of a directory only for a name in it, which need not exist.
 const CHILD_NAME: &[u8] = b"_";
 /// Before this version, `git diff HEAD` reads uninitialized stat data for an entry that the hook has not named, and so
 /// may show its file as deleted.
 const MIN_DIFF_VERSION: [u32; 2] = [2, 43];
+/// About the CPU time in which git examines a file of a mounted tree that the kernel has not cached.
+const MOUNTED_ENTRY_TIMEOUT: Duration = Duration::from_micros(50);
 
 /// Prints a whole reply for git, or fails, after which git examines every file. git starts it in the tree's root.
 pub fn run_hook() -> ExitCode {
@@ -105,7 +110,19 @@ fn query_with_timeout(token: Vec<u8>) -> Option<Reply> {
     let (sender, receiver) = sync::mpsc::channel();
     let query = move || sender.send(query_daemon(&token));
     thread::Builder::new().spawn(query).ok()?;
-    Reply::decode(&receiver.recv_timeout(REPLY_TIMEOUT).ok()?.ok()?)
+    let result = (receiver.recv_timeout(REPLY_TIMEOUT).ok())
+        .or_else(|| receiver.recv_timeout(find_mounted_tree_timeout()?).ok());
+    Reply::decode(&result?.ok()?)
+}
+
+/// In a mounted tree, the hook waits about as long again as git would need without it. Otherwise an overloaded machine
+/// would get seconds of work for each late reply.
+fn find_mounted_tree_timeout() -> Option<Duration> {
+    fs::symlink_metadata(SERVED_DIRECTORY_NAME).ok()?;
+    let mut header = [0; 12];
+    (fs::File::open(locate_index()).and_then(|mut file| file.read_exact(&mut header))).ok()?;
+    let entry_count = u32::from_be_bytes(*header.strip_prefix(b"DIRC")?.last_chunk()?);
+    Some(MOUNTED_ENTRY_TIMEOUT * entry_count)
 }
 
 fn query_daemon(token: &[u8]) -> io::Result<Vec<u8>> {

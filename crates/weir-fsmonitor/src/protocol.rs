@@ -6,7 +6,9 @@ use std::time::Duration;
 
 /// The daemon's socket, in the directory that git sees as the tree's `.weir`.
 pub const SOCKET_NAME: &str = "fsmonitor.sock";
-/// How long the hook waits for a [`Reply`].
+/// An unlisted directory in the root of a mounted tree. Neither weir nor git checks out a path with this name.
+pub const SERVED_DIRECTORY_NAME: &str = ".gIt";
+/// How long the hook waits for a [`Reply`] at least, and the daemon for each step of a query.
 pub const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Ends a [`Reply`], so that a truncated one is refused.
 const END_FIELD: &[u8] = b"/";

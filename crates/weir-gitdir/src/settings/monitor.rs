@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use bstr::ByteSlice;
+pub use weir_fsmonitor::protocol::SERVED_DIRECTORY_NAME;
 use weir_fsmonitor::{PROGRAM, PROGRAM_VERSION};
 
 use super::config_files::{Entry, list_entries};
@@ -23,9 +24,7 @@ pub(crate) const MONITOR_INCLUDES: &str = "\
     [includeIf \"gitdir:**/.weir/git\"]\n\tpath = weir/fsmonitor.config\n";
 /// No commit can hold a file at this path. A hook that cannot run fails without a message.
 const HOOK_COMMAND: &str = "exec 2>/dev/null .git/weir/fsmonitor";
-/// An unlisted directory in the root of a mounted tree. Neither weir nor git checks out a path with this name.
-pub const SERVED_DIRECTORY_NAME: &str = ".gIt";
-/// Its only file, in which the tree's server sets `core.untrackedCache` for the process that reads it.
+/// The only file of [`SERVED_DIRECTORY_NAME`], in which the tree's server sets `core.untrackedCache` for the process that reads it.
 pub const SERVED_FILE_NAME: &str = "untracked-cache.config";
 
 impl Entry {

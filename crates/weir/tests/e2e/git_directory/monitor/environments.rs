@@ -1,7 +1,8 @@
 //! git where the daemon is absent, has lost events, or watches another directory.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use super::{EDITED_STATUS, Fixture, edit_files, run_variants};
 use crate::identities::support::Host;
@@ -26,6 +27,46 @@ fn edits_are_listed_while_the_daemon_is_paused_and_after_it_is_killed() {
         fixture.agent.kill_daemon();
         fixture.agent.write_file("top", "2\n");
         assert_eq!(fixture.get_status(), " M a/b/y\n D a/x\n M top\n?? c/new\n");
+    });
+}
+
+#[test]
+fn hook_of_a_large_mounted_tree_waits_for_a_late_reply() {
+    run_variants(|variant| {
+        // The hook names every path unless the `git` on its `PATH` is recent.
+        if !variant.is_mounted || !variant.git_program.is_absolute() {
+            return;
+        }
+        let fixture = Fixture::create(variant);
+        fixture.wait_until_monitored();
+        let root = &fixture.agent.directory;
+        let pid = fixture.agent.get_daemon_pid().unwrap();
+        // The daemon has timeouts of its own, so an attempt can fail on a busy machine.
+        wait_until("the hook passes on the late reply", || {
+            fixture.run_git("update-index --force-write-index");
+            let mut index = fs::read(root.join(".git/index")).unwrap();
+            let mut fields = index.split(|&byte| byte == 0);
+            let Some(token) = fields.find_map(|field| field.strip_prefix(b"\x02weir:")) else {
+                return false;
+            };
+            let token = format!("weir:{}", str::from_utf8(token).unwrap());
+            // The hook reads no entry unless the reply has a path.
+            index[8..12].copy_from_slice(&10_000_000_u32.to_be_bytes());
+            let index_path = fixture.cluster.get_root().join("large-index");
+            fs::write(&index_path, index).unwrap();
+            let mut command = Command::new(root.join(".git/weir/fsmonitor"));
+            command.args(["2", &token]).current_dir(root);
+            command
+                .env("GIT_INDEX_FILE", index_path)
+                .stdout(Stdio::piped());
+            command.env("PATH", variant.git_program.parent().unwrap());
+            send_signal(pid, Signal::STOP);
+            let hook = command.spawn();
+            std::thread::sleep(Duration::from_secs(1));
+            send_signal(pid, Signal::CONT);
+            let output = hook.unwrap().wait_with_output().unwrap();
+            output.stdout.starts_with(b"weir:")
+        });
     });
 }
 
