@@ -5,7 +5,7 @@
 
 mod locks;
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use weir_os::files::{allow_absence, sync_directory};
 use self::locks::{FileLock, has_own_lock};
 pub(crate) use self::locks::{is_locked_by_git, wait_for_git_locks};
 use crate::files::{
-    Files, PRIVATE_DIRECTORY, StagedFile, close_in_background, delete_file, link_or_copy_file,
+    Files, PRIVATE_DIRECTORY, SyncedFile, close_in_background, delete_file, link_or_copy_file,
     swap_in_file,
 };
 use crate::input::open_regular_file;
@@ -100,6 +100,8 @@ pub(crate) struct GuardedRefs {
 /// The placeholders of a pending update. Dropping it leaves them.
 pub(crate) struct Barrier {
     files: Files,
+    /// The deleted files that stay open until the update has ended. Freeing a block can wait for the disk.
+    deleted_files: Vec<File>,
 }
 
 impl Barrier {
@@ -124,14 +126,15 @@ impl Barrier {
                 locks.push(FileLock::acquire(files, guarded.get_name(), deadline)?);
             }
         }
-        let mut has_saved_file = false;
+        let (mut has_saved_file, mut deleted_files) = (false, Vec::new());
         for guarded in GuardedFile::ALL {
             if !guarded.is_placeholder(files)? {
                 if guarded == GuardedFile::PackedRefs {
                     delete_file(&files.join(UPDATE_MARKER))?;
                 }
-                let path = files.join(guarded.get_name());
-                let saved = link_or_copy_file(&path, &guarded.get_saved_path(files));
+                let saved_path = guarded.get_saved_path(files);
+                deleted_files.extend(open_regular_file(&saved_path));
+                let saved = link_or_copy_file(&files.join(guarded.get_name()), &saved_path);
                 has_saved_file |= allow_absence(saved)?.is_some();
             } else if guarded.is_placeholder_at(&guarded.get_saved_path(files))? {
                 // git does not sync these files either.
@@ -149,7 +152,13 @@ impl Barrier {
         }
         Ok(Self {
             files: files.clone(),
+            deleted_files,
         })
+    }
+
+    /// Keeps the blocks of the file `name`, which is about to be replaced or deleted, until the update has ended.
+    pub(crate) fn defer_release(&mut self, name: &str) {
+        (self.deleted_files).extend(open_regular_file(&self.files.join(name)));
     }
 
     /// Records that the refs are about to change. Until [`Self::publish_refs`] they are a mix of git's and weir's.
@@ -187,7 +196,7 @@ impl Barrier {
     }
 
     /// Puts these files in place. [`Self::publish_index`] must follow.
-    pub(crate) fn publish_refs(&self, head: StagedFile, packed_refs: StagedFile) -> io::Result<()> {
+    pub(crate) fn publish_refs(&self, head: SyncedFile, packed_refs: SyncedFile) -> io::Result<()> {
         head.replace_file(&self.files.join(GuardedFile::Head.get_name()))?;
         delete_file(&self.files.join(PENDING_MARKER))?;
         packed_refs.replace_file(&self.files.join(GuardedFile::PackedRefs.get_name()))
@@ -196,7 +205,8 @@ impl Barrier {
     /// Puts the index at `new_path` in place, or else git's own, and so lets git run again. As in git, it is not synced.
     ///
     /// The index comes last. If the tree has moved, the next update after a crash then finds none, and starts again.
-    pub(crate) fn publish_index(self, new_path: Option<&Path>) -> io::Result<()> {
+    pub(crate) fn publish_index(mut self, new_path: Option<&Path>) -> io::Result<()> {
+        self.defer_release(DISCARDED_INDEX_FILE);
         let files = &self.files;
         let index_path = files.join(GuardedFile::Index.get_name());
         if let Some(new_path) = new_path {
@@ -206,9 +216,9 @@ impl Barrier {
         }
         // The two small saved files stay, for a power loss that brings the placeholders back.
         delete_file(&GuardedFile::Index.get_saved_path(files))?;
-        let discarded_path = files.join(DISCARDED_INDEX_FILE);
-        let discarded_file = open_regular_file(&discarded_path);
-        delete_file(&discarded_path).map(|()| close_in_background(discarded_file))
+        delete_file(&files.join(DISCARDED_INDEX_FILE))?;
+        close_in_background(self.deleted_files);
+        Ok(())
     }
 
     /// Waits until no git command can put an index of the old position in place. One that takes the lock later finds

@@ -30,10 +30,21 @@ pub(crate) struct StagedFile {
     path: PathBuf,
 }
 
+/// The result of [`StagedFile::sync_content`].
+pub(crate) struct SyncedFile {
+    path: PathBuf,
+}
+
 impl StagedFile {
-    /// Syncs the file, and renames it to `path`.
-    pub(crate) fn replace_file(self, path: &Path) -> io::Result<()> {
+    pub(crate) fn sync_content(self) -> io::Result<SyncedFile> {
         self.file.sync_data()?;
+        Ok(SyncedFile { path: self.path })
+    }
+}
+
+impl SyncedFile {
+    /// Renames the file to `path`.
+    pub(crate) fn replace_file(self, path: &Path) -> io::Result<()> {
         fs::rename(self.path, path)
     }
 }
@@ -97,6 +108,7 @@ impl Files {
     /// Replaces the file `name` atomically, after an fsync of `content`.
     pub(crate) fn replace_file(&self, name: impl AsRef<Path>, content: &[u8]) -> io::Result<()> {
         self.stage_file("file", content)?
+            .sync_content()?
             .replace_file(&self.join(name))
     }
 

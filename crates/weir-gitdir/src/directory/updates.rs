@@ -12,7 +12,7 @@ use crate::index_state::IndexVersion;
 use crate::index_update::{stage_files, write_index};
 use crate::input::run_beside;
 use crate::migration::{migrate_commits, replace_migrated_ids};
-use crate::record::{RECORD_VERSION, Record};
+use crate::record::{RECORD_FILE, RECORD_VERSION, Record};
 use crate::tree::TreeBuilder;
 use crate::update::{exclude_metadata_directory, prepare_refs, read_old_state, write_history};
 use crate::{IndexState, Result, Target};
@@ -21,11 +21,12 @@ impl GitDirectory {
     /// Carries out the pending update, and lets git run again. After an error the update stays pending for the next
     /// handle.
     pub fn update(mut self, target: &Target<'_>) -> Result<Self> {
-        let barrier = self
+        let mut barrier = self
             .barrier
             .take()
             .expect("`invalidate` must precede `update`");
         barrier.start_update()?;
+        barrier.defer_release(RECORD_FILE);
         let (files, mut record) = (&self.files.clone(), self.record.clone());
         if record.version < RECORD_VERSION {
             migrate_commits(files, &barrier, &mut record, target)?;
@@ -108,7 +109,8 @@ impl GitDirectory {
         // The record's fsync then makes the one commit of the file system's journal that all three need.
         let head = self.files.stage_file("head", &refs.head)?;
         let packed_refs = self.files.stage_file("refs", &refs.packed_refs)?;
-        self.save_record(record)?;
+        let sync_head = move || Ok(head.sync_content()?);
+        let ((), head) = run_beside(|| self.save_record(record), Some(sync_head))?;
         let text = [&refs.head[..], b"\n", &refs.packed_refs].concat();
         if has_moved
             && let Err(error) =
@@ -116,6 +118,8 @@ impl GitDirectory {
         {
             tracing::info!(%error, "cannot delete obsolete git packs");
         }
-        Ok(barrier.publish_refs(head, packed_refs)?)
+        // On ext4 without a journal, this fsync also writes the record's rename, which must precede the others.
+        let packed_refs = packed_refs.sync_content()?;
+        Ok(barrier.publish_refs(head.expect("`sync_head` has run"), packed_refs)?)
     }
 }
