@@ -1,6 +1,8 @@
 //! Reads git's objects, loose or packed (gitformat-pack(5)). gitoxide's reader maps files, and a truncation of one would end
 //! the process.
 
+use std::borrow::Cow;
+use std::cell::{Cell, OnceCell};
 use std::fs::File;
 use std::io;
 use std::io::ErrorKind::{NotFound, UnexpectedEof};
@@ -30,6 +32,10 @@ const FANOUT_BYTES: usize = 256 * 4;
 const ROWS_PER_READ: u64 = 256;
 /// The files of further packs are opened for each read.
 const MAX_OPEN_PACK_COUNT: usize = 32;
+/// A pack's index is read whole once it has had one lookup for this many bytes, when those have cost about as much.
+const INDEX_BYTES_PER_LOOKUP: u64 = 4096;
+/// The memory for whole indexes, which no [`crate::ReadBudget`] is charged for.
+const MAX_LOADED_INDEX_BYTES: u64 = 4 << 20;
 /// git writes chains of up to 4,095 deltas. A longer one is a cycle.
 const MAX_DELTA_COUNT: usize = 4096;
 /// git follows five levels of alternates, of any width.
@@ -40,6 +46,8 @@ pub(crate) struct ObjectDatabase {
     directories: Vec<PathBuf>,
     /// The one with the latest hit is first.
     packs: Vec<Rc<IndexedPack>>,
+    /// The sum of the lengths of each [`IndexedPack::loaded_index`].
+    loaded_bytes: u64,
 }
 
 /// A pack, with the start of its index.
@@ -50,6 +58,10 @@ struct IndexedPack {
     fanout: [u8; FANOUT_BYTES],
     /// The index and the pack.
     files: Option<Rc<[File; 2]>>,
+    /// Their lengths.
+    byte_counts: [u64; 2],
+    lookup_count: Cell<u64>,
+    loaded_index: OnceCell<Vec<u8>>,
 }
 
 enum Location {
@@ -65,10 +77,40 @@ impl IndexedPack {
         let is_version_2 = read_array(&files[0], 0)? == *b"\xfftOc\0\0\0\x02";
         Ok(Self {
             fanout: read_array(&files[0], 8 * u64::from(is_version_2))?,
+            byte_counts: [files[0].metadata()?.len(), files[1].metadata()?.len()],
+            lookup_count: Cell::new(0),
+            loaded_index: OnceCell::new(),
             files: keeps_files.then_some(files),
             index_path,
             is_version_2,
         })
+    }
+
+    /// Counts a lookup, and reads the whole index if that is due and `loaded_bytes` stays within its limit.
+    fn count_lookup(&self, loaded_bytes: &mut u64) -> io::Result<()> {
+        self.lookup_count.update(|count| count + 1);
+        let length = self.byte_counts[0];
+        if self.lookup_count.get() == length / INDEX_BYTES_PER_LOOKUP + 2
+            && length <= MAX_LOADED_INDEX_BYTES - *loaded_bytes
+            && let Some(files) = &self.files
+        {
+            let mut content = vec![0; length as usize];
+            files[0].read_exact_at(&mut content, 0)?;
+            self.loaded_index.get_or_init(|| content);
+            *loaded_bytes += length;
+        }
+        Ok(())
+    }
+
+    /// Returns `length` bytes at `offset` of the index, whose file is `file`.
+    fn read_index(&self, file: &File, offset: u64, length: usize) -> io::Result<Cow<'_, [u8]>> {
+        if let Some(content) = self.loaded_index.get() {
+            let bytes = (content.get(offset as usize..)).and_then(|rest| rest.get(..length));
+            return Ok(bytes.ok_or(UnexpectedEof)?.into());
+        }
+        let mut bytes = vec![0; length];
+        file.read_exact_at(&mut bytes, offset)
+            .map(|()| bytes.into())
     }
 
     fn count_ids_up_to(&self, first_byte: u8) -> u64 {
@@ -83,7 +125,7 @@ impl IndexedPack {
             return Ok(None);
         }
         let files = (self.files.clone()).map_or_else(|| open_pack_files(&self.index_path), Ok)?;
-        let index = &files[0];
+        let read_index = |offset, length| self.read_index(&files[0], offset, length);
         // In version 1, each id follows its offset.
         let (table_offset, row_bytes) = match self.is_version_2 {
             true => (8 + FANOUT_BYTES as u64, ID_BYTES),
@@ -92,40 +134,42 @@ impl IndexedPack {
         let locate_id = |row: u64| table_offset + row * row_bytes as u64;
         while end - start > ROWS_PER_READ {
             let middle = start.midpoint(end);
-            match read_array::<ID_BYTES>(index, locate_id(middle))?[..] <= *id.as_slice() {
+            match read_index(locate_id(middle), ID_BYTES)?[..] <= *id.as_slice() {
                 true => start = middle,
                 false => end = middle,
             }
         }
-        let mut rows = vec![0; (end - start) as usize * row_bytes];
-        index.read_exact_at(&mut rows, locate_id(start))?;
+        let rows = read_index(locate_id(start), (end - start) as usize * row_bytes)?;
         let Some(position) =
             (rows.chunks(row_bytes)).position(|row| row.starts_with(id.as_slice()))
         else {
             return Ok(None);
         };
         let (row, row_count) = (start + position as u64, self.count_ids_up_to(u8::MAX));
-        let read_u32 = |offset| read_array(index, offset).map(u32::from_be_bytes);
+        let read_number = |offset, length| -> io::Result<u64> {
+            let bytes = read_index(offset, length)?;
+            Ok((bytes.iter()).fold(0, |number, &byte| number << 8 | u64::from(byte)))
+        };
         let offset = if self.is_version_2 {
             // The checksums, the offsets and the large offsets follow the ids.
             let offsets_start = locate_id(row_count) + 4 * row_count;
-            let offset = u64::from(read_u32(offsets_start + 4 * row)?);
+            let offset = read_number(offsets_start + 4 * row, 4)?;
             match offset.checked_sub(1 << 31) {
                 Some(large_row) => {
                     let position = offsets_start + 4 * row_count + 8 * large_row;
-                    u64::from_be_bytes(read_array(index, position)?)
+                    read_number(position, 8)?
                 }
                 None => offset,
             }
         } else {
-            read_u32(locate_id(row) - 4)?.into()
+            read_number(locate_id(row) - 4, 4)?
         };
         Ok(Some(Location::Packed(self.clone(), files, offset)))
     }
 
     /// Returns the object at `offset`. The base of a stored delta is in the same pack.
     fn read_object(self: &Rc<Self>, file: &File, mut offset: u64) -> io::Result<(Kind, Vec<u8>)> {
-        let (byte_count, mut deltas) = (file.metadata()?.len(), Vec::<Vec<u8>>::new());
+        let (byte_count, mut deltas) = (self.byte_counts[1], Vec::<Vec<u8>>::new());
         while deltas.len() < MAX_DELTA_COUNT {
             let (header, mut data) = read_entry(file, byte_count, offset)?;
             let base_offset = match header {
@@ -187,8 +231,11 @@ impl ObjectDatabase {
             }
             next_index += 1;
         }
-        let packs = Vec::new();
-        Ok(Self { directories, packs })
+        Ok(Self {
+            directories,
+            packs: Vec::new(),
+            loaded_bytes: 0,
+        })
     }
 
     /// Adds the packs that are not known yet.
@@ -213,7 +260,8 @@ impl ObjectDatabase {
     fn search_packs(&mut self, id: ObjectId, first_index: usize) -> io::Result<Option<Location>> {
         for index in first_index..self.packs.len() {
             let pack = &self.packs[index];
-            let result = allow_absence(pack.find_entry(id));
+            let result = pack.count_lookup(&mut self.loaded_bytes);
+            let result = allow_absence(result.and_then(|()| pack.find_entry(id)));
             if let Some(Some(location)) =
                 result.map_err(|error| add_path(&error, &pack.index_path))?
             {

@@ -100,6 +100,13 @@ impl Pack {
         }))
     }
 
+    /// Returns the git ids in the [`BlobMap`] of the pack at `path`, without building that.
+    pub(crate) fn list_blob_ids(path: &Path) -> io::Result<Vec<ObjectId>> {
+        let content = read_file(&path.with_extension("keep"))?;
+        let rows = BlobMap::parse_rows(&content).into_iter().flatten();
+        Ok(rows.map(|(_, git_id)| git_id).collect())
+    }
+
     pub(crate) fn get_name(&self) -> &str {
         let name = self.path.file_name().and_then(|name| name.to_str());
         name.expect("the name of a pack is a string")

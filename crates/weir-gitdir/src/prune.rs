@@ -219,17 +219,14 @@ impl PackMaintenance {
                 (0..index.num_objects()).map(|number| index.oid_at_index(number).to_owned()),
             ))
         };
-        let mut kept_ids = HashSet::default();
+        let mut kept_ids = Vec::new();
         for name in &packs.linked_names {
             // An update reads trees only from private packs, and a shared pack of 0.5.0 has some.
-            let pack = Pack::open(paths[name].clone())?;
-            kept_ids.extend(
-                pack.iter()
-                    .flat_map(|pack| pack.blobs.get_rows())
-                    .map(|&(_, git_id)| git_id),
-            );
+            kept_ids.extend(Pack::list_blob_ids(&paths[name])?);
         }
-        needed_ids.retain(|id| !kept_ids.contains(id));
+        for id in &kept_ids {
+            needed_ids.remove(id);
+        }
         let (needed_count, mut kept_names, mut old_packs) =
             (needed_ids.len(), Vec::new(), Vec::new());
         for name in paths.keys().cloned() {
@@ -256,7 +253,9 @@ impl PackMaintenance {
                 old_packs.push(pack);
             }
         }
-        unused_ids.retain(|id| !needed_ids.contains(id) && !kept_ids.contains(id));
+        for id in kept_ids.iter().chain(&needed_ids) {
+            unused_ids.remove(id);
+        }
         unused_ids.shrink_to_fit();
         let (file, temporary_path) = self.files.create_temporary_file("pruned-pack")?;
         let mut writer = PackWriter::new((file, temporary_path.clone()))?;

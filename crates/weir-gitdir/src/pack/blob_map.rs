@@ -48,12 +48,17 @@ impl BlobMap {
 
     /// Returns `None` if weir did not write `content`.
     pub(super) fn decode(content: &[u8]) -> Option<Self> {
+        Some(Self::new(Self::parse_rows(content)?.collect()))
+    }
+
+    /// Returns `None` if weir did not write `content`.
+    pub(super) fn parse_rows(content: &[u8]) -> Option<impl Iterator<Item = (Id, ObjectId)>> {
         let parse_row = |row: &[u8; ROW_BYTES]| {
             let (id, git_id) = row.split_first_chunk().expect("a row starts with an id");
             (Id(*id), ObjectId::from_bytes_or_panic(git_id))
         };
         let rows = content.strip_prefix(MAGIC)?.as_chunks().0;
-        Some(Self::new(rows.iter().map(parse_row).collect()))
+        Some(rows.iter().map(parse_row))
     }
 
     /// Whether `content` has no row that a power loss has zeroed. A truncated one only lacks rows.
