@@ -50,11 +50,20 @@ impl Deref for Layer {
 impl Layer {
     /// Returns false only if the layer has no entry at, above or below the path of `keys`.
     pub(super) fn may_touch(&self, keys: &PathKeys) -> bool {
+        self.may_have_any_key(&keys.0)
+    }
+
+    /// Returns false only if the layer has no entry at exactly the path of `keys`. It builds no filter.
+    pub(super) fn may_have_entry(&self, keys: &PathKeys) -> bool {
+        self.indexes.filter.get().is_none() || self.may_have_any_key(&[keys.get_path_key()])
+    }
+
+    fn may_have_any_key(&self, keys: &[u64]) -> bool {
         let words = self
             .indexes
             .filter
             .get_or_init(|| build_filter(&self.manifest));
-        keys.0.iter().any(|&key| {
+        keys.iter().any(|&key| {
             let (index, mask) = locate_key(key, words.len());
             words[index] & mask == mask
         })
@@ -76,7 +85,7 @@ impl Layer {
         let Some(slots) = table.get_or_init(|| build_table(self)) else {
             return self.find_entry(path);
         };
-        let key = keys.0[keys.0.len() - 2];
+        let key = keys.get_path_key();
         iterate_slot_indexes(key, slots.len())
             .map(|index| slots[index])
             .take_while(|&slot| slot != 0)
@@ -95,6 +104,10 @@ impl PathKeys {
         keys.extend(hash_prefixes(path).map(|(_, key)| key));
         keys.extend(keys.last().copied().map(to_directory_key));
         Self(keys)
+    }
+
+    fn get_path_key(&self) -> u64 {
+        self.0[self.0.len() - 2]
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::binary_heap::PeekMut;
 
 use weir_format::FileState;
 
-use super::{Layer, sets_descendant, sets_path};
+use super::{Layer, PathKeys, sets_descendant, sets_path};
 
 /// The combined effect of some layers on one path.
 #[derive(Clone, Copy)]
@@ -60,12 +60,10 @@ impl<'a> Overlay<'a> {
         let set_prefixes = (1..start_path.len())
             .filter(|&length| start_path[length] <= b'/')
             .filter_map(|length| {
-                Some((
-                    length,
-                    layers
-                        .iter()
-                        .position(|layer| sets_path(layer, &start_path[..length]))?,
-                ))
+                let path = &start_path[..length];
+                let keys = PathKeys::new(path);
+                let is_set = |layer: &Layer| layer.may_have_entry(&keys) && sets_path(layer, path);
+                Some((length, layers.iter().position(is_set)?))
             })
             .collect();
         Self {
