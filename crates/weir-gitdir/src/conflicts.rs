@@ -34,7 +34,7 @@ impl RecordSink for DiscardingSink {
 /// A missing stage tells git that this side deleted the file, and a file without stages is untracked.
 pub(crate) fn list_conflict_stages<'a>(
     target: &Target<'a>,
-    objects: &mut ObjectCache<'_>,
+    objects: &mut ObjectCache,
 ) -> Result<Vec<Replacement<'a>>> {
     let mut stages = Vec::new();
     if target.conflicted_paths.is_empty() {
@@ -98,7 +98,7 @@ pub(crate) fn list_conflict_stages<'a>(
 fn write_merged_file(
     merged: FileState,
     target: &Target<'_>,
-    objects: &mut ObjectCache<'_>,
+    objects: &mut ObjectCache,
 ) -> Result<Option<GitFile>> {
     if let Err(HistoryError::Missing(_)) = target.history.compute_content_length(merged.content) {
         let id = objects.write_object(gix_object::Kind::Blob, UNKNOWN_SIDE_CONTENT)?;

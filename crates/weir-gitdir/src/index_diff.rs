@@ -29,6 +29,25 @@ pub(crate) struct IndexDiff<'a> {
     pub tree_extension: Vec<u8>,
 }
 
+/// An [`IndexDiff`] that does not borrow its index.
+pub(crate) struct DetachedIndexDiff {
+    differences: Vec<(Vec<u8>, Option<GitFile>)>,
+    entry_indexes: Vec<usize>,
+    tree_extension: Vec<u8>,
+}
+
+impl DetachedIndexDiff {
+    /// `index` must be the one that was compared.
+    pub(crate) fn attach_index(self, index: &Index) -> IndexDiff<'_> {
+        IndexDiff {
+            index,
+            differences: self.differences,
+            entry_indexes: self.entry_indexes,
+            tree_extension: self.tree_extension,
+        }
+    }
+}
+
 /// A directory of the `TREE` extension, which lists each before its subdirectories.
 pub(crate) struct CachedTree<'a> {
     pub name: &'a [u8],
@@ -284,6 +303,14 @@ impl<'a> IndexDiff<'a> {
                 false => graph.require_object(id).map(Arc::new),
             }
         })
+    }
+
+    pub(crate) fn detach_index(self) -> DetachedIndexDiff {
+        DetachedIndexDiff {
+            differences: self.differences,
+            entry_indexes: self.entry_indexes,
+            tree_extension: self.tree_extension,
+        }
     }
 
     fn create_empty(index: &'a Index) -> Self {

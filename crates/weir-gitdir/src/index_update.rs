@@ -12,7 +12,7 @@ use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
 use rustix::fs::{AtFlags, statat};
 use weir_format::path::iterate_ancestors;
-use weir_format::{FileState, Id, validate_path};
+use weir_format::{FileState, validate_path};
 use weir_history::{Change, HistoryError};
 use weir_os::threads::map_parallel;
 
@@ -21,7 +21,7 @@ use crate::conflicts::list_conflict_stages;
 use crate::files::Files;
 use crate::graph::CommitGraph;
 use crate::index::{Entry, Index, Replacement};
-use crate::index_diff::{IndexDiff, TREE_EXTENSION};
+use crate::index_diff::{DetachedIndexDiff, IndexDiff, TREE_EXTENSION};
 use crate::input::{open_regular_file, run_beside};
 use crate::monitor::add_monitor_extensions;
 use crate::objects::choose_thread_count;
@@ -39,8 +39,19 @@ pub(crate) struct OldIndex {
     pub verifies_checksum: bool,
     /// The files that weir has written again with their checked-out content.
     pub rewritten_paths: BTreeSet<Vec<u8>>,
-    /// [`crate::WrittenFiles::diff`].
-    pub diff: Option<([Option<Id>; 2], Vec<Change>)>,
+    /// How `index` differs from the new one, if nothing is staged and that is known before the update.
+    pub diff: Option<DetachedIndexDiff>,
+    /// Those of the move's new files, if they have been read. A file that has changed since has other stat data.
+    pub mounted_stats: Option<MountedStats>,
+}
+
+/// The result of [`Target::read_mounted_stats`].
+pub(crate) type MountedStats = Vec<Option<(FileState, Stat)>>;
+
+/// Returns the files that `changes` write.
+pub(crate) fn list_new_files(changes: &[Change]) -> Vec<(&[u8], Option<FileState>)> {
+    let changes = changes.iter().filter(|change| change.new.is_some());
+    Vec::from_iter(changes.map(|change| (&*change.path, change.new)))
 }
 
 impl OldIndex {
@@ -66,8 +77,9 @@ struct FileStats<'a> {
 }
 
 /// What the new index has beyond the checked-out manifest, whose tree is `head_tree_id`.
+#[derive(Default)]
 pub(crate) struct StagedFiles<'a> {
-    head_tree_id: ObjectId,
+    head_tree_id: Option<ObjectId>,
     paths: BTreeSet<&'a [u8]>,
     conflict_stages: Vec<Replacement<'a>>,
 }
@@ -81,16 +93,23 @@ pub(crate) fn write_index<'a>(
     target: &Target<'_>,
     (mut old, kept_state): (OldIndex, &IndexState),
     changes: &[Change],
-    receive_trees: impl FnOnce() -> Option<(StagedFiles<'a>, TreeBuilder<'a>)>,
+    receive_trees: impl FnOnce() -> Option<(StagedFiles<'a>, TreeBuilder)>,
 ) -> Result<Option<(PathBuf, bool)>> {
     let old_index = (old.index.take())
         .or_else(|| old.load_file(files, &files.join(DISCARDED_INDEX_FILE)))
         .map_or_else(Index::create_empty, Ok)?;
     let compare_trees = || {
+        if let Some(diff) = old.diff.take() {
+            return Ok(Some((
+                StagedFiles::default(),
+                diff.attach_index(&old_index),
+                true,
+            )));
+        }
         let Some((staged, mut trees)) = receive_trees() else {
             return Ok(None);
         };
-        let equals_head = trees.root_id == staged.head_tree_id
+        let equals_head = Some(trees.root_id) == staged.head_tree_id
             && staged.paths.is_empty()
             && !trees.root_id.is_empty_tree();
         // git must not find a tree id for staged files, since no pack has those trees.
@@ -104,8 +123,10 @@ pub(crate) fn write_index<'a>(
         })?;
         Ok(Some((staged, diff, equals_head)))
     };
-    let (Some((staged, diff, equals_head)), Some(stats)) =
-        run_beside(compare_trees, Some(|| FileStats::read(target, changes)))?
+    let (Some((staged, diff, equals_head)), Some(stats)) = run_beside(
+        compare_trees,
+        Some(|| FileStats::read(target, changes, old.mounted_stats.take())),
+    )?
     else {
         return Ok(None);
     };
@@ -120,12 +141,17 @@ pub(crate) fn write_index<'a>(
 }
 
 impl<'a> FileStats<'a> {
-    fn read(target: &Target<'_>, changes: &'a [Change]) -> Result<Self> {
+    fn read(
+        target: &Target<'_>,
+        changes: &'a [Change],
+        mounted_stats: Option<MountedStats>,
+    ) -> Result<Self> {
         let scan = (target.scan_tree)()?;
-        let files = changes.iter().filter(|change| change.new.is_some());
-        let files = Vec::from_iter(files.map(|change| (&*change.path, change.new)));
+        let files = list_new_files(changes);
         Ok(Self {
-            stats: read_stats(target, &scan, &files, |path, _| scan.is_unchanged(path))?,
+            stats: read_stats(target, &scan, &files, mounted_stats, |path, _| {
+                scan.is_unchanged(path)
+            })?,
             scan,
             files,
         })
@@ -214,7 +240,7 @@ impl<'a> FileStats<'a> {
                 .unwrap_or_else(|| tree.find_file(path))
         };
         let files = Vec::from_iter(others.iter().map(|row| (row.path, find_file(row.path))));
-        let stats = read_stats(target, &self.scan, &files, |path, is_stored| {
+        let stats = read_stats(target, &self.scan, &files, None, |path, is_stored| {
             if !staged_paths.contains(path) {
                 return self.scan.is_unchanged(path);
             }
@@ -240,6 +266,14 @@ impl Scan {
     }
 }
 
+/// Returns false only if [`stage_files`] stages nothing.
+pub(crate) fn may_stage_files(target: &Target<'_>, kept_state: &IndexState) -> bool {
+    target.position.parents.len() > 1
+        || !target.merged_files.is_empty()
+        || !target.conflicted_paths.is_empty()
+        || !kept_state.added_files.is_empty()
+}
+
 /// Gives `trees` the files of the new index, with the added files of `kept_state`, and writes their blobs.
 ///
 /// A pending merge's result is staged with its submodules, as in git. Otherwise `git clean` and `git restore` would drop the other side's
@@ -247,7 +281,7 @@ impl Scan {
 pub(crate) fn stage_files<'a>(
     target: &Target<'a>,
     kept_state: &'a IndexState,
-    trees: &mut TreeBuilder<'_>,
+    trees: &mut TreeBuilder,
 ) -> Result<StagedFiles<'a>> {
     let head_tree_id = trees.write_manifest_tree(target.position.parents.first().copied())?;
     let mut merged_files = BTreeMap::from_iter(target.merged_files.iter().copied());
@@ -278,7 +312,7 @@ pub(crate) fn stage_files<'a>(
     trees.edit_root(&added_files, EditRule::AddIfFree)?;
     let added_paths = added_files.iter().map(|&(path, _)| path);
     Ok(StagedFiles {
-        head_tree_id,
+        head_tree_id: Some(head_tree_id),
         paths: merged_files.into_keys().chain(added_paths).collect(),
         conflict_stages: list_conflict_stages(target, &mut trees.objects)?,
     })
@@ -290,13 +324,15 @@ fn read_stats(
     target: &Target<'_>,
     scan: &Scan,
     files: &[(&[u8], Option<FileState>)],
+    mounted_stats: Option<MountedStats>,
     was_intact: impl Fn(&[u8], bool) -> bool + Sync,
 ) -> io::Result<Vec<Stat>> {
     if files.is_empty() {
         return Ok(Vec::new());
     }
-    let mounted_stats =
-        (target.read_mounted_stats)(&Vec::from_iter(files.iter().map(|&(path, _)| path)));
+    let mounted_stats = mounted_stats.unwrap_or_else(|| {
+        (target.read_mounted_stats)(&Vec::from_iter(files.iter().map(|&(path, _)| path)))
+    });
     // A rename can have put another file at the path after the scan.
     let get_mounted_stat = |index: usize| {
         let (file, stat) = (*mounted_stats.get(index)?)?;

@@ -53,11 +53,13 @@ pub use gix_hash::ObjectId;
 pub use gix_index::entry::{Stat, stat::Time};
 use serde::{Deserialize, Serialize};
 use weir_format::{FileState, Id};
-use weir_history::{Change, History, PickDirection};
+use weir_history::{History, PickDirection};
 use weir_protocol::Tag;
 
 pub use self::buffer::release_idle_buffers;
-pub use self::directory::{BranchMove, GitDirectory, HeadChange, PrefetchedIndex, PrivateChanges};
+pub use self::directory::{
+    BranchMove, GitDirectory, HeadChange, PreparedUpdate, PrivateChanges, TreeMove,
+};
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};
 pub use self::input::{ReadBudget, ReadScope, charge_memory, get_remaining_budget};
@@ -107,8 +109,6 @@ pub struct Scan {
 pub struct WrittenFiles {
     /// The paths that it has written although the two manifests agree on them.
     pub rewritten_paths: BTreeSet<Vec<u8>>,
-    /// Two manifests and their difference, if it has computed one.
-    pub diff: Option<([Option<Id>; 2], Vec<Change>)>,
 }
 
 type StatReader<'a> = dyn Fn(&[&[u8]]) -> Vec<Option<(FileState, Stat)>> + Sync + 'a;

@@ -141,7 +141,7 @@ pub(crate) fn migrate_commits(
 
 /// Returns the id of the new commit for `old`, whose parents have `new_ids`.
 fn rewrite_commit(
-    writer: &mut CommitWriter<'_, '_>,
+    writer: &mut CommitWriter<'_>,
     old: &CommitRecord,
     graph: &CommitGraph<'_>,
     new_ids: &IdMap,
@@ -175,7 +175,7 @@ fn rewrite_commit(
 fn copy_notes(
     id: ObjectId,
     graph: &CommitGraph<'_>,
-    objects: &mut ObjectCache<'_>,
+    objects: &mut ObjectCache,
     new_ids: &IdMap,
 ) -> io::Result<Option<ObjectId>> {
     // A damaged ref must not block the migration.

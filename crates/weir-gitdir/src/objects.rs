@@ -43,9 +43,9 @@ struct PrivatePack {
 }
 
 /// weir's packs in a git directory, and a new one for the objects that they lack.
-pub(crate) struct ObjectCache<'a> {
-    files: &'a Files,
-    shared_packs: &'a Arc<SharedPacks>,
+pub(crate) struct ObjectCache {
+    files: Files,
+    shared_packs: Arc<SharedPacks>,
     /// Where there can be no links, the needed entries are copied.
     can_link: bool,
     pack_set: PackSet,
@@ -56,12 +56,20 @@ pub(crate) struct ObjectCache<'a> {
     new_commits: HashMap<ObjectId, Vec<u8>>,
 }
 
-impl<'a> ObjectCache<'a> {
+impl Drop for ObjectCache {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.writer.take().map(PackWriter::discard) {
+            tracing::warn!(%error, "cannot delete an unfinished git pack");
+        }
+    }
+}
+
+impl ObjectCache {
     /// Opens the packs of `pack_set` that still exist.
     pub(crate) fn open(
-        files: &'a Files,
+        files: &Files,
         pack_set: &PackSet,
-        shared_packs: &'a Arc<SharedPacks>,
+        shared_packs: &Arc<SharedPacks>,
     ) -> io::Result<Self> {
         create_pack_directories(files)?;
         let mut pack_set = pack_set.clone();
@@ -79,8 +87,8 @@ impl<'a> ObjectCache<'a> {
             }
         }
         Ok(Self {
-            files,
-            shared_packs,
+            files: files.clone(),
+            shared_packs: shared_packs.clone(),
             can_link: true,
             pack_set,
             private_packs,
@@ -196,7 +204,7 @@ impl<'a> ObjectCache<'a> {
         if contents.is_empty() {
             return Ok(missing);
         }
-        let shared_packs = self.shared_packs;
+        let shared_packs = self.shared_packs.clone();
         let mut state = shared_packs.read_state()?;
         if !self.link_shared_packs(&state) {
             drop(state);
@@ -275,7 +283,7 @@ impl<'a> ObjectCache<'a> {
         if names.is_empty() {
             return Ok(());
         }
-        let path = list_pack_directories(self.files)
+        let path = list_pack_directories(&self.files)
             .pop()
             .expect("there is a directory");
         let (directory, shared) = (open_regular_file(&path)?.into(), self.shared_packs.clone());

@@ -26,7 +26,7 @@ pub(crate) const IDENTITY: &str = "weir <weir>";
 pub(crate) fn write_replacements(
     records: &[CommitRecord],
     landed_ids: &HashSet<Id>,
-    objects: &mut ObjectCache<'_>,
+    objects: &mut ObjectCache,
 ) -> io::Result<BTreeMap<String, ObjectId>> {
     let mut refs = BTreeMap::new();
     let is_uncertain = records.iter().any(|record| record.hidden_parents.is_some());
@@ -95,10 +95,7 @@ pub(crate) fn is_own_replacement(
 }
 
 /// Writes an empty merge to be the parent of the root `root_id`. No two roots share it, or it would be a merge base.
-fn write_placeholder_merge(
-    root_id: ObjectId,
-    objects: &mut ObjectCache<'_>,
-) -> io::Result<ObjectId> {
+fn write_placeholder_merge(root_id: ObjectId, objects: &mut ObjectCache) -> io::Result<ObjectId> {
     let tree_id = objects.write_object(Kind::Tree, b"")?;
     let mut write_commit = |parent_lines: String| {
         let object = format!(

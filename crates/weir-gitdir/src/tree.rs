@@ -55,7 +55,7 @@ impl GitFile {
     pub(crate) fn write_files(
         files: impl Iterator<Item = Option<FileState>> + Clone,
         history: &History,
-        objects: &mut ObjectCache<'_>,
+        objects: &mut ObjectCache,
     ) -> Result<Vec<Option<Self>>> {
         let contents = Vec::from_iter(files.clone().flatten().map(|file| file.content));
         let mut ids = objects.write_blobs(history, &contents)?.into_iter();
@@ -167,9 +167,9 @@ pub(crate) enum EditRule {
 }
 
 /// Writes the blobs and the trees of manifests.
-pub(crate) struct TreeBuilder<'a> {
-    history: &'a History,
-    pub objects: ObjectCache<'a>,
+pub(crate) struct TreeBuilder {
+    history: History,
+    pub objects: ObjectCache,
     new_trees: HashMap<ObjectId, Arc<Vec<u8>>>,
     /// Those of `new_trees` that have not been given to a pack. Beside submodules, a few are in no commit.
     unwritten_ids: Vec<ObjectId>,
@@ -182,16 +182,16 @@ pub(crate) struct TreeBuilder<'a> {
     pub aliased_submodule_ids: BTreeSet<String>,
 }
 
-impl<'a> TreeBuilder<'a> {
+impl TreeBuilder {
     /// Starts from the tree of the position in `record`, or of another of its commits, or from the empty tree.
     pub(crate) fn open(
-        files: &'a Files,
+        files: &Files,
         record: &Record,
-        history: &'a History,
-        shared_packs: &'a Arc<SharedPacks>,
+        history: &History,
+        shared_packs: &Arc<SharedPacks>,
     ) -> Result<Self> {
         let mut builder = Self {
-            history,
+            history: history.clone(),
             objects: ObjectCache::open(files, &record.packs, shared_packs)?,
             new_trees: HashMap::default(),
             unwritten_ids: Vec::new(),
@@ -365,7 +365,7 @@ impl<'a> TreeBuilder<'a> {
     pub(crate) fn set_files(&mut self, files: &[(&[u8], Option<FileState>)]) -> Result<()> {
         let git_files = GitFile::write_files(
             files.iter().map(|&(_, file)| file),
-            self.history,
+            &self.history,
             &mut self.objects,
         )?;
         let changes = Vec::from_iter(files.iter().map(|&(path, _)| path).zip(git_files));

@@ -177,7 +177,7 @@ pub(crate) fn write_history(
     record: &mut Record,
     target: &Target<'_>,
     old: &OldState<'_>,
-    trees: &mut TreeBuilder<'_>,
+    trees: &mut TreeBuilder,
 ) -> Result<LinkedHistory> {
     let head_ids = [
         old.head.commit.as_slice(),
@@ -224,7 +224,7 @@ impl LinkedHistory {
         record: &mut Record,
         target: &Target<'_>,
         old_gaps: &[CommitRecord],
-        trees: &mut TreeBuilder<'_>,
+        trees: &mut TreeBuilder,
     ) -> Result<()> {
         self.ancestry
             .link_commits(&mut record.commits, &self.written.git_ids);

@@ -41,6 +41,8 @@ pub struct TreeContext<'a> {
     pub warnings: Option<&'a (dyn Fn(Warning) + Sync)>,
     /// Receives what the update of the tree's `.git` needs to know of the files.
     pub written_files: Option<&'a Mutex<weir_gitdir::WrittenFiles>>,
+    /// Receives a move to a visible manifest before its files are written, so that the update of `.git` can start.
+    pub announce_move: Option<&'a (dyn Fn(weir_gitdir::TreeMove) + Sync)>,
     /// Receives the duration of each stage.
     pub timings: Option<&'a StageTimings>,
 }
@@ -53,6 +55,11 @@ impl StageTimings {
     /// Returns each stage that ran, with its total duration.
     pub fn list_stages(&self) -> BTreeMap<&'static str, Duration> {
         self.0.lock().clone()
+    }
+
+    /// Adds `duration` to the total of `stage`.
+    pub fn add_duration(&self, stage: &'static str, duration: Duration) {
+        *self.0.lock().entry(stage).or_default() += duration;
     }
 }
 
@@ -72,6 +79,7 @@ impl<'a> TreeContext<'a> {
             progress: None,
             warnings: None,
             written_files: None,
+            announce_move: None,
             timings: None,
         }
     }
@@ -125,7 +133,7 @@ impl<'a> TreeContext<'a> {
         let start_time = Instant::now();
         let result = operation();
         if let Some(timings) = self.timings {
-            *timings.0.lock().entry(stage).or_default() += start_time.elapsed();
+            timings.add_duration(stage, start_time.elapsed());
         }
         result
     }

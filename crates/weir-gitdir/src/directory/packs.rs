@@ -34,6 +34,7 @@ impl GitDirectory {
         if !self.record.packs.has_lost_pack(&self.files)? {
             return Ok(());
         }
+        self.prepared_trees = None;
         // The lost pack may have been a link.
         let shared = shared_packs.clone();
         if let Err(error) = run_unconfined(move || shared.delete_truncated_packs()) {

@@ -9,15 +9,10 @@ use crate::files::delete_file;
 use crate::graph::CommitGraph;
 use crate::index::Index;
 use crate::index_state::{IndexVersion, find_unfinished_command};
-use crate::input::run_beside;
 use crate::record::Record;
 use crate::refs::{read_pseudoref, read_squashed_commit};
 use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
 use crate::{IndexState, Result, WrittenFiles};
-
-/// The result of [`GitDirectory::prefetch_index`].
-#[derive(Default)]
-pub struct PrefetchedIndex(Option<Index>);
 
 impl GitDirectory {
     /// Makes [`Self::get_index_state`] current. The result is kept on disk if `is_durable`, since a pending update
@@ -67,34 +62,15 @@ impl GitDirectory {
         Ok(())
     }
 
-    /// Runs `operation`, and meanwhile reads the index that the pending update would have to read. Pass the second
-    /// result to [`Self::keep_index`].
-    pub fn prefetch_index<T>(&self, operation: impl FnOnce() -> T) -> (T, PrefetchedIndex) {
-        let path = (self
-            .barrier
-            .as_ref()
-            .filter(|_| self.old_index.index.is_none()))
-        .and_then(|barrier| barrier.locate_previous(GuardedFile::Index).ok());
-        let load_index = path.map(|path| move || Ok(self.old_index.load_file(&self.files, &path)));
-        let (output, index) = run_beside(|| Ok(operation()), load_index).expect("neither fails");
-        (output, PrefetchedIndex(index.flatten()))
-    }
-
-    /// Gives the pending update the result of [`Self::prefetch_index`].
-    pub fn keep_index(&mut self, index: PrefetchedIndex) {
-        self.old_index.index = self.old_index.index.take().or(index.0);
-    }
-
     /// Frees the index that [`Self::read_index`] has kept for an update. Call it when a command ends.
     pub fn release_index(&mut self) {
-        (self.old_index.index, self.old_index.diff) = (None, None);
+        (self.old_index.index, self.prepared_trees) = (None, None);
         self.has_checked_packs = false;
     }
 
     /// Tells the next update what a command has written.
     pub fn add_written_files(&mut self, files: WrittenFiles) {
         self.old_index.rewritten_paths.extend(files.rewritten_paths);
-        self.old_index.diff = files.diff.or(self.old_index.diff.take());
     }
 
     /// Returns what the last [`Self::read_index`] found.

@@ -9,7 +9,7 @@ use super::GitDirectory;
 use crate::barrier::{Barrier, GuardedFile, GuardedRefs};
 use crate::files::PRIVATE_DIRECTORY;
 use crate::index_state::IndexVersion;
-use crate::index_update::{stage_files, write_index};
+use crate::index_update::{may_stage_files, stage_files, write_index};
 use crate::input::run_beside;
 use crate::migration::{migrate_commits, replace_migrated_ids};
 use crate::record::{RECORD_FILE, RECORD_VERSION, Record};
@@ -28,6 +28,9 @@ impl GitDirectory {
         barrier.start_update()?;
         barrier.defer_release(RECORD_FILE);
         let (files, mut record) = (&self.files.clone(), self.record.clone());
+        let head_id = target.position.parents.first().copied();
+        let prepared =
+            (self.prepared_trees.take()).filter(|trees| trees.is_usable(&record, head_id));
         if record.version < RECORD_VERSION {
             migrate_commits(files, &barrier, &mut record, target)?;
             if !record.migrated_ids.is_empty() {
@@ -44,7 +47,7 @@ impl GitDirectory {
         let old = read_old_state(files, &barrier, &mut record, target, has_moved)?;
         // Unless the tree has moved, git keeps its index.
         let has_moved = has_moved || !barrier.locate_previous(GuardedFile::Index)?.try_exists()?;
-        let (mut old_index, diff) = (None, self.old_index.diff.take());
+        let mut old_index = None;
         if has_moved {
             // If the process dies after it has saved `record`, the next update must not keep the old index.
             barrier.discard_index()?;
@@ -52,13 +55,23 @@ impl GitDirectory {
         }
         (self.index_version, self.old_index.index) = (None, None);
 
-        let mut trees = TreeBuilder::open(files, &record, target.history, target.shared_packs)?;
         // The other commits are near this one.
-        let head_id = target.position.parents.first().copied();
-        let changes = &match diff {
-            Some((ids, changes)) if ids == [trees.manifest_id, head_id] => changes,
-            _ => target.history.diff(trees.manifest_id, head_id)?,
+        let (mut trees, changes) = match prepared {
+            Some(prepared) => {
+                if let Some(old_index) = &mut old_index {
+                    let may_stage = may_stage_files(target, &record.index);
+                    old_index.diff = prepared.index_diff.filter(|_| !may_stage);
+                    old_index.mounted_stats = prepared.mounted_stats;
+                }
+                (prepared.builder, prepared.changes)
+            }
+            None => {
+                let trees = TreeBuilder::open(files, &record, target.history, target.shared_packs)?;
+                let changes = target.history.diff(trees.manifest_id, head_id)?;
+                (trees, changes.into())
+            }
         };
+        let changes = &*changes;
         let (kept_state, needs_blobs) = (&record.index.clone(), take(&mut record.has_lost_pack));
         // The index needs the trees, and the refs do not need the index.
         let (sender, receiver) = mpsc::channel();

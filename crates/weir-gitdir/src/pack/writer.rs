@@ -190,6 +190,12 @@ impl PackWriter {
         Ok(base_ids)
     }
 
+    /// Deletes the temporary file.
+    pub(crate) fn discard(self) -> io::Result<()> {
+        drop(self.output.into_parts());
+        delete_file(&self.temporary_path)
+    }
+
     /// Adds the pack to `directory`, without an fsync.
     pub(crate) fn finish(self, directory: &Path) -> io::Result<Pack> {
         let mut file = self.output.into_inner()?;

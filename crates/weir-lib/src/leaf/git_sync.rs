@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use weir_format::{Id, escape_path};
 use weir_gitdir::settings::find_submodule_repository;
-use weir_gitdir::{GitDirectory, GitState, IndexState, StateUse};
+use weir_gitdir::{GitDirectory, GitState, IndexState, StateUse, TreeMove};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, sync_directory};
 use weir_worktree::mount::{is_git_directory_absent, is_mounted_tree, mount_git_directory};
@@ -15,7 +15,8 @@ use weir_worktree::{ChangeKind, WorkingTree, protect_metadata_directory};
 
 use super::Session;
 use super::git_update::{
-    build_position, convert_git_error, read_ref_version, require_submodule_aliases,
+    build_position, convert_git_error, read_mounted_stats, read_ref_version,
+    require_submodule_aliases,
 };
 use super::store_links::protect_unpushed_commits;
 use crate::operations::DEFAULT_BRANCH;
@@ -162,24 +163,37 @@ pub(super) fn run_synchronized<T>(
         )?);
     }
     let written_files = parking_lot::Mutex::default();
-    let run_operation = || {
-        operation(weir_worktree::TreeContext {
+    let run_operation = |announce_move: Option<&(dyn Fn(TreeMove) + Sync)>| {
+        let result = operation(weir_worktree::TreeContext {
             git: git.as_ref(),
             written_files: Some(&written_files),
+            announce_move,
             ..tree_context
-        })
+        });
+        if access.changes_tree() {
+            *session.write_end_time.lock() = Some(std::time::SystemTime::now());
+        }
+        result
     };
-    let (result, index) = match guard.as_ref().filter(|_| may_move) {
-        Some(directory) => directory.prefetch_index(run_operation),
-        None => (run_operation(), Default::default()),
+    let (result, prepared) = match guard.as_ref().filter(|_| may_move) {
+        Some(directory) => {
+            let sources = (tree_context.history, &session.leaf.git_packs.shared);
+            let read_stats = |paths: &[&[u8]]| read_mounted_stats(tree, paths, session.leaf);
+            let ((result, end_time), prepared) =
+                directory.prepare_update(sources, &read_stats, |announce_move| {
+                    (run_operation(Some(announce_move)), Instant::now())
+                });
+            if let Some(timings) = tree_context.timings {
+                timings.add_duration("git", end_time.elapsed());
+            }
+            (result, prepared)
+        }
+        None => (run_operation(None), Default::default()),
     };
     drop(git);
-    if access.changes_tree() {
-        *session.write_end_time.lock() = Some(std::time::SystemTime::now());
-    }
     if let Some(directory) = &mut *guard {
         directory.add_written_files(written_files.into_inner());
-        directory.keep_index(index);
+        directory.keep_prepared_update(prepared);
     }
     if access.changes_tree() && result.is_ok() {
         let position = build_position(&tree.get_last_state());

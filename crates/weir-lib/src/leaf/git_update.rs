@@ -149,7 +149,7 @@ fn scan_tree(
 }
 
 /// An `lstat` in a mounted tree is a request to its server, and leaves an inode in the kernel's memory.
-fn read_mounted_stats(
+pub(super) fn read_mounted_stats(
     tree: &WorkingTree,
     paths: &[&[u8]],
     leaf: &Leaf,

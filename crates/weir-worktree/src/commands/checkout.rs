@@ -48,9 +48,6 @@ pub(crate) fn checkout(
     update.changes = context.measure("diff", || {
         context.history.diff(tree.state().id, Some(request.id))
     })?;
-    if let Some(files) = context.written_files {
-        files.lock().diff = Some(([tree.state().id, Some(request.id)], update.changes.clone()));
-    }
     if request.force {
         let target_tree = context.history.load_tree(request.id)?;
         update.overwrite = Overwrite::Anything;

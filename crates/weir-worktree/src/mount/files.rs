@@ -127,6 +127,13 @@ impl TreeKind for MountedFiles {
             return Ok(None);
         }
         let files = context.history.load_tree(id)?;
+        if let Some(announce_move) = context.announce_move {
+            announce_move(weir_gitdir::TreeMove {
+                old_id: None,
+                new_id: id,
+                changes: None,
+            });
+        }
         let tag = UpdateTag::generate();
         let transition = Transition {
             to: Some(id),

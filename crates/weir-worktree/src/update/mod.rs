@@ -183,6 +183,17 @@ pub(crate) fn apply_update(
         Ok((plan, prefetched))
     })?;
 
+    if let Some(announce_move) = context.announce_move
+        && let Some(new_id) = update.state.id
+        && update.state.id != tree.state().id
+        && update.new_manifest.is_none()
+    {
+        announce_move(weir_gitdir::TreeMove {
+            old_id: tree.state().id,
+            new_id,
+            changes: Some(update.changes[..].into()),
+        });
+    }
     // If the update does not happen, the next scan drops these exceptions.
     let exposed_paths = context.measure("plan", || list_exposed_paths(tree, context, &plan))?;
     tree.exceptions
@@ -356,7 +367,8 @@ fn describe_transition(
         .iter()
         .filter(|action| action.old.is_some() && action.new.is_some());
     let replacements = modifications.filter(|action| {
-        action.old != tree.cache.index().get_file(&action.path)
+        !matches!(action.found, PathState::Unmodified(_))
+            && action.old != tree.cache.index().get_file(&action.path)
             || action.is_needed() && !action.is_in_place()
     });
     transition

@@ -195,6 +195,48 @@ fn checkout_keeps_the_stat_data_of_unchanged_files_and_renews_that_of_reset_ones
 }
 
 #[test]
+fn failed_checkout_leaves_none_of_the_objects_that_it_has_prepared() {
+    let (_cluster, alice) = start_project();
+    let base_id = get_string(&alice.run_json(&["status"]), "id");
+    alice.write_file("large.txt", "line\n".repeat(200_000));
+    let large_id = get_string(&alice.run_json(&["commit", "-m", "Large"]), "id");
+    let tree_id = alice.run_git("rev-parse HEAD^{tree}");
+    alice.run_json(&["worktree", "add", "../other", &base_id]);
+    alice.run_json(&["daemon", "stop"]);
+    let other = Agent::new(alice.directory.with_file_name("other"), "other");
+
+    // The file exceeds the limit of 256 kB, and its compressed blob does not.
+    let script = format!("trap '' XFSZ; ulimit -f 500; exec \"$0\" checkout {large_id}");
+    let output = Command::new("sh")
+        .args(["-c", &script, env!("CARGO_BIN_EXE_weir")])
+        .current_dir(&other.directory)
+        .output()
+        .unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("large.txt: File too large"), "{error}");
+    assert!(!other.directory.join(".git/weir/new-pack").exists());
+    let objects = other.run_git("cat-file --batch-all-objects --batch-check");
+    assert!(!objects.contains(&tree_id));
+    assert_index_is_exact(&other, "after the failure");
+
+    other.run_json(&["checkout", &large_id]);
+    assert_eq!(other.run_git("rev-parse HEAD^{tree}"), tree_id);
+    assert_index_is_exact(&other, "after the retry");
+}
+
+#[test]
+fn checkout_keeps_an_ignored_file_that_git_has_added() {
+    let (_cluster, alice) = start_project();
+    let base_id = get_string(&alice.run_json(&["status"]), "id");
+    land_task(&alice, "task", &["source/main.txt"]);
+    alice.write_file("source/kept.log", "");
+    alice.run_git("add --force source/kept.log");
+    alice.run_json(&["checkout", &base_id]);
+    assert_eq!(alice.run_git("status --short"), "A source/kept.log");
+    alice.run_git("fsck --strict --no-dangling");
+}
+
+#[test]
 fn git_reads_the_blocks_of_a_large_index_on_several_threads() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &[]);
