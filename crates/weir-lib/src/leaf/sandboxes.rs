@@ -43,10 +43,10 @@ use super::sandbox_writes::list_unacknowledged_commits;
 use crate::background::start_mount_server;
 use crate::{ApiError, ApiResult, ErrorCode, LocalPath, PathContext};
 
-const SANDBOX_DIRECTORY: &str = "sandboxes";
-const RECORD_EXTENSION: &str = "json";
+pub(super) const SANDBOX_DIRECTORY: &str = "sandboxes";
+pub(super) const RECORD_EXTENSION: &str = "json";
 /// A rename needs no space on a full disk.
-const REMOVED_RECORD_EXTENSION: &str = "removed";
+pub(super) const REMOVED_RECORD_EXTENSION: &str = "removed";
 /// Closing a tree mostly waits, for its threads and the disk.
 const CLOSING_THREAD_COUNT: usize = 16;
 
@@ -353,6 +353,8 @@ pub struct SandboxedTrees {
     uncovered_directory: Arc<OnceLock<UncoveredDirectory>>,
     /// How many commits the last push found on no hub and in no outbox.
     pub(super) lost_commit_count: AtomicU64,
+    /// The trees' finished commands at the last [`Self::take_command_activity`].
+    observed_command_count: AtomicU64,
 }
 
 impl SandboxedTrees {
@@ -562,6 +564,13 @@ impl SandboxedTrees {
         if status.unacknowledged_count > 0 || node.remove_identity().is_err() {
             self.retired_identities.lock().push(node);
         }
+    }
+
+    /// Returns whether a tree has finished a command since the last call.
+    pub(super) fn take_command_activity(&self) -> bool {
+        let trees = self.trees.read();
+        let count = (trees.values().map(|tree| tree.count_finished_commands())).sum();
+        self.observed_command_count.swap(count, Ordering::Relaxed) != count
     }
 
     /// Whether there is a tree whose mounts to check, or work for [`Self::finish_removals`].

@@ -1,7 +1,7 @@
 //! Keeps the commits that no hub has acknowledged through `git clean -ffdx`, which deletes everything but `.git`.
 //!
-//! While a leaf has such commits, its [`LinkLocation`] has hard links to the store's log. A command that finds those and no
-//! `.weir` makes a leaf of them.
+//! While a leaf has such commits, or a sandbox that may make some, its [`LinkLocation`] has hard links to the store's log. A
+//! command that finds those and no `.weir` makes a leaf of them.
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirEntry, File};
@@ -18,6 +18,7 @@ use weir_worktree::mount::is_mounted_tree;
 use super::Leaf;
 use super::git_update::convert_git_error;
 use super::link_location::{LinkLocation, is_trusted_directory};
+use super::sandboxes::{RECORD_EXTENSION, REMOVED_RECORD_EXTENSION, SANDBOX_DIRECTORY};
 use crate::location::is_trusted_user;
 use crate::operations::DEFAULT_BRANCH;
 use crate::secrets::exclude_from_commits;
@@ -45,6 +46,35 @@ pub(super) fn protect_unpushed_commits(leaf: &Leaf) {
         && let Err(error) = update_store_links(leaf)
     {
         tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
+    }
+}
+
+impl Leaf {
+    /// Links the log files that are newer than the links, since the confined thread of a sandbox's command cannot. It
+    /// deletes no link, because `git clean` may be running.
+    pub fn link_new_log_files(&self) {
+        if self.write_access.is_err() || !self.sandboxes.take_command_activity() {
+            return;
+        }
+        let link_log_files = |location: &LinkLocation| {
+            let destination = (location.path.join(LINK_DIRECTORY)).join(LEAF_STORE_DIRECTORY);
+            let _lock = lock_directory(&location.path)?;
+            let linked_names =
+                BTreeSet::from_iter(list_entries(&destination)?.iter().map(DirEntry::file_name));
+            for entry in list_entries(&self.directory.join(LEAF_STORE_DIRECTORY))? {
+                if !linked_names.contains(&entry.file_name()) {
+                    allow_absence(fs::hard_link(
+                        entry.path(),
+                        destination.join(entry.file_name()),
+                    ))?;
+                }
+            }
+            io::Result::Ok(())
+        };
+        let locations = LinkLocation::list(&self.directory.with_file_name(""));
+        if let Some(Err(error)) = locations.first().map(link_log_files) {
+            tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
+        }
     }
 }
 
@@ -97,19 +127,26 @@ pub(crate) fn require_store_links(leaf: &Leaf) -> ApiResult<()> {
 }
 
 fn update_location(location: &LinkLocation, leaf: &Leaf) -> ApiResult<()> {
-    let has_unpushed_writes = || ApiResult::Ok(leaf.node.get_status()?.unacknowledged_count > 0);
-    if location.is_external && has_unpushed_writes()? {
+    let needs_links = || {
+        let has_sandbox = !leaf.node.list_identities().is_empty();
+        ApiResult::Ok(has_sandbox || leaf.node.get_status()?.unacknowledged_count > 0)
+    };
+    if location.is_external && needs_links()? {
         create_directory(&location.path, 0o700).with_path(&location.path)?;
     }
     let directory = location.path.join(LINK_DIRECTORY);
     let Some(_lock) = lock_directory(&location.path).with_path(&directory)? else {
         return Ok(());
     };
-    if !has_unpushed_writes()? {
+    if !needs_links()? {
         return delete_links(location).with_path(&directory);
     }
     let tree_state_directory = location.is_external.then_some(TREE_STATE_DIRECTORY);
-    for name in LINKED_DIRECTORIES.into_iter().chain(tree_state_directory) {
+    for name in LINKED_DIRECTORIES
+        .into_iter()
+        .chain([SANDBOX_DIRECTORY])
+        .chain(tree_state_directory)
+    {
         link_files(&leaf.directory.join(name), &directory.join(name)).with_path(&directory)?;
     }
     // The configuration comes last, and so shows that the links are complete.
@@ -128,8 +165,7 @@ fn update_location(location: &LinkLocation, leaf: &Leaf) -> ApiResult<()> {
 /// Gives `root` a `.weir` again, if it has none and the links exist.
 pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
     let leaf_directory = root.join(LEAF_DIRECTORY);
-    let is_deleted =
-        || Ok::<_, io::Error>(allow_absence(leaf_directory.symlink_metadata())?.is_none());
+    let is_deleted = || is_leaf_deleted(&leaf_directory);
     if !is_deleted().with_path(&leaf_directory)? {
         return Ok(());
     }
@@ -151,6 +187,10 @@ pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
     }
     let staging_root = location.path.join(STAGING_DIRECTORY);
     let staged_directory = staging_root.join(LEAF_DIRECTORY);
+    let [old_sandboxes, staged_sandboxes] =
+        [&leaf_directory, &staged_directory].map(|path| path.join(SANDBOX_DIRECTORY));
+    // An interrupted restoration may have moved mount points, which cannot be deleted.
+    allow_absence(fs::rename(&staged_sandboxes, &old_sandboxes)).with_path(&staged_sandboxes)?;
     allow_absence(fs::remove_dir_all(&staging_root)).with_path(&staging_root)?;
     create_directory(&staged_directory, 0o700).with_path(&staged_directory)?;
     LeafHandle::create(&staged_directory, &ClientConfig::load(&config_path)?)?;
@@ -170,10 +210,60 @@ pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
             Default::default(),
         )?;
     }
-    fs::rename(&staged_directory, &leaf_directory)
+    remove_remnants(&leaf_directory)
+        .and_then(|()| allow_absence(fs::rename(&old_sandboxes, &staged_sandboxes)))
+        .and_then(|_| {
+            copy_records_as_removed(&directory.join(SANDBOX_DIRECTORY), &staged_sandboxes)
+        })
+        .and_then(|()| fs::rename(&staged_directory, &leaf_directory))
         .and_then(|()| sync_directory(root))
         .and_then(|()| fs::remove_dir(&staging_root))
         .with_path(&leaf_directory)
+}
+
+/// Whether `leaf_directory` is absent or empty, or has lost its configuration and log but not the mount points of its
+/// sandboxes, which git cannot delete.
+fn is_leaf_deleted(leaf_directory: &Path) -> io::Result<bool> {
+    let Some(metadata) = allow_absence(leaf_directory.symlink_metadata())? else {
+        return Ok(true);
+    };
+    if !metadata.is_dir() {
+        return Ok(false);
+    }
+    if !leaf_directory.join(SANDBOX_DIRECTORY).exists() {
+        // A greater link count shows a subdirectory.
+        return Ok(metadata.nlink() <= 2
+            && fs::read_dir(leaf_directory).is_ok_and(|mut entries| entries.next().is_none()));
+    }
+    let is_log = |entry: &DirEntry| entry.path().extension() == Some("log".as_ref());
+    Ok(!leaf_directory.join(LEAF_CONFIG_FILE).try_exists()?
+        && !(list_entries(&leaf_directory.join(LEAF_STORE_DIRECTORY))?.iter()).any(is_log))
+}
+
+/// Deletes what the daemon has written to `leaf_directory` during its deletion.
+fn remove_remnants(leaf_directory: &Path) -> io::Result<()> {
+    for entry in list_entries(leaf_directory)? {
+        if entry.file_name() == SANDBOX_DIRECTORY {
+            continue;
+        }
+        allow_absence(match entry.file_type()?.is_dir() {
+            true => fs::remove_dir_all(entry.path()),
+            false => fs::remove_file(entry.path()),
+        })?;
+    }
+    Ok(())
+}
+
+/// git has deleted the sandboxes' files. These records make the daemon detach their mounts.
+fn copy_records_as_removed(source: &Path, destination: &Path) -> io::Result<()> {
+    for entry in list_entries(source)? {
+        create_directory(destination, 0o700)?;
+        let path = (destination.join(entry.file_name())).with_extension(REMOVED_RECORD_EXTENSION);
+        fs::copy(entry.path(), &path)?;
+        File::open(path)?.sync_all()?;
+        sync_directory(destination)?;
+    }
+    Ok(())
 }
 
 /// Returns `None` if `path` does not exist.
@@ -209,6 +299,8 @@ fn list_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
         });
     } else if directory.ends_with(TREE_STATE_DIRECTORY) {
         entries.retain(|entry| entry.file_name().to_string_lossy().starts_with("journal-"));
+    } else if directory.ends_with(SANDBOX_DIRECTORY) {
+        entries.retain(|entry| entry.path().extension() == Some(RECORD_EXTENSION.as_ref()));
     }
     Ok(entries)
 }

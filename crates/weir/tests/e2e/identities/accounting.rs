@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::support::{Host, Sandbox};
 use crate::reclone::restored_hubs::{create_backup, restore_hubs};
-use crate::support::{collect_field, get_string, wait_until};
+use crate::support::{CommandExt, collect_field, get_string, is_process_running, wait_until};
 
 const SCOPE: [&str; 2] = ["--branch=main", "--depth=1"];
 
@@ -376,6 +376,47 @@ fn a_close_that_the_hubs_refuse_hides_no_head_from_a_listing_or_an_export() {
     let expected_ref = json!({"ref": "refs/heads/task", "id": id});
     let refs = report["refs"].as_array().unwrap();
     assert!(refs.contains(&expected_ref), "{report}");
+}
+
+#[test]
+fn a_clean_of_the_leafs_tree_keeps_the_unpushed_commits_of_its_sandboxes() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox_with("refused", &["--read-only"], None);
+    // The log file is then like one that was started after the last command of the leaf's tree.
+    let list_log_links = || {
+        let entries = std::fs::read_dir(host.leaf.directory.join(".git/weir/leaf/store"));
+        let paths = entries.unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension() == Some("log".as_ref())))
+    };
+    for path in list_log_links() {
+        std::fs::remove_file(path).unwrap();
+    }
+    let id = sandbox.commit_file("file", "unpushed", "--branch task");
+    wait_until("the log is linked", || !list_log_links().is_empty());
+
+    let old_pid = host.leaf.get_daemon_pid().unwrap();
+    // git fails on the sandbox's mount points, after it has deleted everything else.
+    let mut command = std::process::Command::new("git");
+    (command
+        .args(["clean", "-ffdx"])
+        .current_dir(&host.leaf.directory))
+    .run();
+    assert!(!host.leaf.directory.join(".weir/config.toml").exists());
+    // The daemon may write such a file while git deletes the others.
+    host.leaf.write_file(".weir/store/remnant", "");
+    wait_until("the deleted leaf's daemon has exited", || {
+        !is_process_running(old_pid)
+    });
+
+    expect_unpushed(&host, &[&id]);
+    let token_path = host.create_token("host", &[]);
+    host.leaf.run_json(&["push", "--token-file", &token_path]);
+    assert_eq!(host.find_pusher(&id), "host");
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("the sandbox's mounts are detached", || {
+        let mounts = std::fs::read_to_string("/proc/self/mountinfo").unwrap();
+        !mounts.contains(host.cluster.get_root().to_str().unwrap())
+    });
 }
 
 #[test]
