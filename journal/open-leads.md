@@ -8,9 +8,9 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 |---|---|
 | Tokens | Before `bootstrap`, an empty hub with an intact position file gives `/v1/membership` to a token that was revoked after the backup |
 | Confinement | A confined receiver that overwrites the sender's file counts as editing it, and so closes that head. A restore from before the first confined token knows of none |
-| HTTP | A retransmitted landing may undo a later `unprotect`. A proxy that holds a check result can still replace a later one |
+| HTTP | A proxy that holds a check result can still replace a later one |
 | Shared leaves | `status` counts the commits that a restore lost only after a `push` |
-| Shared leaves | The host's `push` orders no sandbox's pending cancellation. |
+| Shared leaves | The host's `push` orders no sandbox's pending cancellation |
 | Shared leaves | A full leaf's `--discard-removed` keeps a commit on which another lost manifest depends, and ancestors that an earlier reclone no longer records as a sandbox's. A later reclone may push such an ancestor under the leaf's token |
 | Shared leaves | After a kill that loses a close's acknowledgement, the head is open until a hub has answered, and `status` counts the write until the tree has a valid token |
 | git server | Two pushes may both succeed if a late commit arrives and is repeated between the next owner's check and its write. Leases may break across leaders with skewed clocks |

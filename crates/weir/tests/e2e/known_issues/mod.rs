@@ -2,6 +2,7 @@
 //! So it fails once its bug is fixed, and then moves to the other tests.
 
 mod git;
+mod landings;
 mod mounts;
 mod sandboxes;
 mod timeouts;
