@@ -37,6 +37,11 @@ pub trait Repository: Send + Sync {
     /// Returns whether the artifact is durable here, without reading it.
     fn contains_artifact(&self, reference: Reference) -> Result<bool>;
 
+    /// Returns false only if [`Self::contains_artifact`] holds for everything that has been stored.
+    fn may_have_damage(&self) -> bool {
+        true
+    }
+
     /// Returns the contents of the first of the blobs `ids`: at least one, and as many as one round trip carries.
     fn read_blob_batch(&self, ids: &[Id]) -> Result<Vec<Bytes>> {
         let read_blob = |&id| Ok(self.read_artifact(Reference::blob(id))?.content().clone());

@@ -28,12 +28,16 @@ impl Repository for Store {
         }
     }
 
+    fn may_have_damage(&self) -> bool {
+        !self.list_damaged(None, 1).is_empty()
+    }
+
     fn contains_artifact(&self, reference: Reference) -> Result<bool> {
         // Damaged content counts as absent, so that writing it again repairs it.
         if self.get_presence(reference)? != Presence::Durable {
             return Ok(false);
         }
-        if reference.kind == Kind::ChunkList && !self.list_damaged(None, 1).is_empty() {
+        if reference.kind == Kind::ChunkList && self.may_have_damage() {
             for chunk in Repository::read_artifact(self, reference)?.references() {
                 if self.get_presence(chunk)? == Presence::Damaged {
                     return Ok(false);

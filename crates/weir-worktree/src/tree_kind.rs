@@ -8,7 +8,7 @@ use weir_history::Change;
 use crate::disk::{Fingerprint, Timestamp};
 use crate::mount::MountedStat;
 use crate::open_tree::OpenTree;
-use crate::scan::Scope;
+use crate::scan::{ScanResult, Scanner, Scope};
 use crate::update::{self, PlannedUpdate};
 use crate::{Result, TreeContext, TreeState};
 
@@ -19,6 +19,8 @@ pub(crate) struct PreparedCommit<'a> {
     pub changes: &'a [Change],
     /// One for each of `changes`.
     pub fingerprints: &'a [Option<Fingerprint>],
+    /// The paths of `changes` that the scan has examined, if the others are from [`TreeKind::scan_beside_merge`].
+    pub examined_paths: Option<&'a Scope>,
     /// The regular files that the scan found at the paths of `changes`, among others.
     pub inodes: &'a HashMap<Vec<u8>, u64>,
     /// A reading of the file system's clock from before any file was read.
@@ -26,6 +28,10 @@ pub(crate) struct PreparedCommit<'a> {
 }
 
 impl PreparedCommit<'_> {
+    pub(crate) fn iterate_changes(&self) -> impl Iterator<Item = (&Change, Option<Fingerprint>)> {
+        self.changes.iter().zip(self.fingerprints.iter().copied())
+    }
+
     pub(crate) fn changes_path(&self, path: &[u8]) -> bool {
         self.changes
             .binary_search_by(|change| (*change.path).cmp(path))
@@ -53,6 +59,20 @@ pub(crate) trait TreeKind: Send + Sync {
 
     /// Returns the paths outside which the files are known to equal the index.
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope>;
+
+    /// Returns a scan of the whole tree that leaves out the pending merge's changes which are known to be unedited, and
+    /// those changes, sorted by path. Returns `None` if this kind knows of none.
+    fn scan_beside_merge(
+        &self,
+        _scanner: Scanner<'_>,
+    ) -> Result<Option<(ScanResult, Vec<Change>)>> {
+        Ok(None)
+    }
+
+    /// Returns the sorted paths that the pending merge has deleted, and that are known to be absent still.
+    fn list_merged_deletions(&self, _tree: &OpenTree) -> Result<Vec<Vec<u8>>> {
+        Ok(Vec::new())
+    }
 
     /// Returns the ignored files that may have lost a store through a mapping.
     fn list_damaged_ignored_paths(&self, _tree: &OpenTree) -> Result<Vec<Vec<u8>>> {

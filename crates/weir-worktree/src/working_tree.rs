@@ -310,7 +310,7 @@ impl WorkingTree {
     /// Returns the sorted paths of the ignored files that a commit takes because [`TreeContext::git`] tracks them.
     pub fn list_forced_paths(&self, context: TreeContext<'_>) -> Result<Vec<Vec<u8>>> {
         self.run_command(context, |tree| {
-            let files = commands::list_forced_files(tree, context, &Scope::all())?;
+            let files = commands::list_forced_files(tree, context, |_| true)?;
             Ok(files.into_iter().map(|file| file.path).collect())
         })
     }

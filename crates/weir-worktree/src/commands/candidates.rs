@@ -4,10 +4,12 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 
-use weir_format::path::{is_reserved, iterate_ancestors, split_path, to_prefix};
+use weir_format::path::{is_reserved, is_within, iterate_ancestors, split_path, to_prefix};
 use weir_format::validate_path;
 use weir_gitdir::settings::{has_stash, has_submodule_path};
+use weir_history::Change;
 
 use super::git_checks::{list_forced_files, remove_hidden_files};
 use super::hidden_rules::{apply_conditional_rules, apply_masked_rules};
@@ -27,6 +29,34 @@ pub(crate) fn find_candidates(
     scope: &Scope,
     allowed: &Scope,
 ) -> Result<Vec<Candidate>> {
+    scan_tree(tree, context, scope, allowed, false).map(|(candidates, _)| candidates)
+}
+
+/// As [`find_candidates`]. The changes of the pending merge that are known to be unedited may be returned separately, in
+/// path order, since no ignore rule applies to them and their content is known.
+pub(crate) fn find_candidates_beside_merge(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    scope: &Scope,
+    allowed: &Scope,
+) -> Result<(Vec<Candidate>, Vec<Change>)> {
+    // Each of these can make a difference at a merged path.
+    let separates_merge = scope.is_all()
+        && allowed.is_empty()
+        && (tree.state().merge.as_ref()).is_some_and(|merge| merge.files.is_some())
+        && context.git.is_none_or(|git| git.hidden_paths.is_empty())
+        && tree.exceptions.is_empty()
+        && tree.journal.ambiguous_files().is_empty();
+    scan_tree(tree, context, scope, allowed, separates_merge)
+}
+
+fn scan_tree(
+    tree: &mut OpenTree,
+    context: TreeContext<'_>,
+    scope: &Scope,
+    allowed: &Scope,
+    separates_merge: bool,
+) -> Result<(Vec<Candidate>, Vec<Change>)> {
     for path in scope.iterate_paths().chain(allowed.iterate_paths()) {
         if !path.is_empty() {
             validate_path(path)?;
@@ -41,12 +71,23 @@ pub(crate) fn find_candidates(
     };
     let untracked_masks = list_untracked_masks(tree, context, [scope, allowed])?;
     tree.load_global_excludes(context)?;
+    let kind = Arc::clone(&tree.kind);
     let (scanner, detector) = tree.create_scanner();
-    let result = if scope.is_all() {
-        detector.scan(scanner)?
-    } else {
-        detector.scan_scope(scanner, scope)?
+    let (result, merged_changes) =
+        if separates_merge && let Some(results) = kind.scan_beside_merge(scanner)? {
+            results
+        } else if scope.is_all() {
+            (detector.scan(scanner)?, Vec::new())
+        } else {
+            (detector.scan_scope(scanner, scope)?, Vec::new())
+        };
+    let is_examined = |path: &[u8]| {
+        scope.contains(path)
+            && (merged_changes.binary_search_by(|change| (*change.path).cmp(path))).is_err()
     };
+    let merged_additions = (merged_changes.iter())
+        .filter(|change| change.old.is_none())
+        .map(|change| &*change.path);
     for path in &result.unreadable_paths {
         if !untracked_masks.contains(path) {
             context.warn(WarningKind::Unreadable, path);
@@ -57,7 +98,7 @@ pub(crate) fn find_candidates(
         candidates.retain(|candidate| !untracked_masks.contains(&candidate.path));
     }
     remove_hidden_files(tree, context, &mut candidates, allowed)?;
-    let forced_files = list_forced_files(tree, context, scope)?;
+    let forced_files = list_forced_files(tree, context, is_examined)?;
     let (scanner, _) = tree.create_scanner();
 
     apply_masked_rules(scanner, context.history, &mut candidates)?;
@@ -72,14 +113,14 @@ pub(crate) fn find_candidates(
     candidates
         .retain(|candidate| !masked.contains(&candidate.path) || allowed.contains(&candidate.path));
 
-    let moves = find_ignored_moves(scanner, &candidates)?;
+    let moves = find_ignored_moves(scanner, &candidates, merged_additions.clone())?;
     let mut additions = list_allowed_files(scanner, allowed)?;
-    additions.extend(list_written_files(tree, scope)?);
+    additions.extend(list_written_files(tree, is_examined)?);
     additions.extend(forced_files);
     add_moved_files(&mut additions, moves, context, scope, allowed);
     additions.extend(list_replaced_ancestors(tree, scope)?);
-    for file in &additions {
-        context.check_is_shared(&file.path)?;
+    for path in (additions.iter().map(|file| &*file.path)).chain(merged_additions) {
+        context.check_is_shared(path)?;
     }
     apply_exceptions(tree, context, &mut candidates, &additions, scope, allowed)?;
     if !additions.is_empty() {
@@ -104,7 +145,7 @@ pub(crate) fn find_candidates(
             candidate.stored_file = stat.map(|stat| stat.file);
         }
     }
-    Ok(candidates)
+    Ok((candidates, merged_changes))
 }
 
 /// Returns the foreign paths that are neither tracked nor ignored, whose files a command leaves out. Fails if another is
@@ -123,7 +164,7 @@ fn list_untracked_masks(
         if path.is_empty()
             || tree.cache.index().is_tracked(path)
             || is_ignore_file_name(split_path(path).1)
-            || !list_written_files(tree, &mask)?.is_empty()
+            || !list_written_files(tree, |path| mask.contains(path))?.is_empty()
             || (named_scopes.iter())
                 .any(|scope| scope.iterate_paths().any(|named| mask.contains(named)))
         {
@@ -145,8 +186,7 @@ pub(crate) fn is_excluded(
         return Ok(true);
     }
     tree.load_global_excludes(context)?;
-    if path.is_empty() || !list_written_files(tree, &Scope::from_iter([path.to_vec()]))?.is_empty()
-    {
+    if path.is_empty() || !list_written_files(tree, |other| is_within(other, path))?.is_empty() {
         return Ok(false);
     }
     let (scanner, _) = tree.create_scanner();
@@ -249,13 +289,17 @@ fn list_allowed_files(scanner: Scanner<'_>, allowed: &Scope) -> Result<Vec<Candi
     Ok(files)
 }
 
-/// Returns the untracked files that the pending merge or a restore wrote. They are committed even if they are ignored.
-fn list_written_files(tree: &OpenTree, scope: &Scope) -> Result<Vec<Candidate>> {
+/// Returns the untracked files that the pending merge or a restore wrote, and whose path `is_selected`. They are committed
+/// even if they are ignored.
+fn list_written_files(
+    tree: &OpenTree,
+    is_selected: impl Fn(&[u8]) -> bool,
+) -> Result<Vec<Candidate>> {
     let mut cursor = tree.disk.create_cursor();
     let merged_paths = tree.state().merge.iter().flat_map(|merge| &merge.paths);
     let mut files = Vec::new();
     for path in merged_paths.chain(tree.exceptions.iterate_paths(Exception::Included)) {
-        if scope.contains(path) && tree.cache.index().get(path).is_none() {
+        if is_selected(path) && tree.cache.index().get(path).is_none() {
             files.extend(Candidate::find_file(&mut cursor, path)?);
         }
     }

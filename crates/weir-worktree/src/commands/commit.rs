@@ -8,7 +8,7 @@ use weir_format::{FileState, Id, Kind, Manifest, ManifestHeader, validate_path};
 use weir_history::Change;
 
 use super::ambiguous_deletions::update_ambiguous_deletions;
-use super::candidates::find_candidates;
+use super::candidates::find_candidates_beside_merge;
 use super::conflicts::{check_git_merge_markers, check_moved_conflicts, list_unresolved_conflicts};
 use super::content_check::{ContentChecker, list_ambiguous_paths};
 use super::git_checks::{check_file_modes, check_git_state, check_sparse_deletions};
@@ -26,6 +26,7 @@ use crate::tree_kind::PreparedCommit;
 use crate::{Error, GitSubmoduleChange, PathChange, Result, TreeContext, Warning, WarningKind};
 
 const FILES_PER_THREAD: usize = 8;
+const LOOKUPS_PER_THREAD: usize = 4096;
 
 /// Who made a commit, when and why.
 #[derive(Clone, Copy, Debug)]
@@ -110,16 +111,26 @@ pub(crate) fn commit(
         .to_header(parents, request.branch.unwrap_or(&state.branch))?;
     let start_time = tree.state_directory.read_clock()?;
     let mut allowed = request.allowed_paths.iter().cloned().collect();
-    let (candidates, submodule_changes) =
+    let (candidates, merged_changes, submodule_changes) =
         select_candidates(tree, context, request.paths, &mut allowed)?;
     apply_submodule_changes(tree, context, &submodule_changes, &mut header)?;
     let inodes = candidates
         .iter()
         .filter_map(|file| Some((file.path.clone(), file.stat?.get_regular_inode()?)))
         .collect();
-    let (changes, fingerprints) = context.measure("read", || {
+    let (mut changes, mut fingerprints) = context.measure("read", || {
         store_candidates(tree, context, candidates, &allowed, start_time)
     })?;
+    let mut examined_paths = None;
+    if !merged_changes.is_empty() {
+        examined_paths = Some(Scope::from_iter(
+            changes.iter().map(|change| change.path.clone()),
+        ));
+        let mut rows = Vec::from_iter(merged_changes.into_iter().map(|change| (change, None)));
+        rows.extend(changes.into_iter().zip(fingerprints));
+        rows.sort_by(|(left, _), (right, _)| left.path.cmp(&right.path));
+        (changes, fingerprints) = rows.into_iter().unzip();
+    }
     unmark_files(tree, |path, is_unchanged| {
         is_unchanged && allowed.contains(path)
     })?;
@@ -141,6 +152,7 @@ pub(crate) fn commit(
         manifest: &manifest,
         changes: &changes,
         fingerprints: &fingerprints,
+        examined_paths: examined_paths.as_ref(),
         inodes: &inodes,
         read_time: start_time,
     };
@@ -168,22 +180,24 @@ pub(crate) fn preview_commit(
     allowed_paths: &[Vec<u8>],
 ) -> Result<Vec<PathChange>> {
     let mut allowed = allowed_paths.iter().cloned().collect();
-    let (candidates, submodule_changes) = select_candidates(tree, context, paths, &mut allowed)?;
+    let (candidates, merged_changes, submodule_changes) =
+        select_candidates(tree, context, paths, &mut allowed)?;
     ContentChecker::new(tree, context.history, &candidates, &allowed)
         .check_candidates(tree, &candidates)?;
-    let changes = classify_candidates(tree, candidates)?;
+    let changes = classify_candidates(tree, candidates, merged_changes)?;
     check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
     Ok(changes)
 }
 
 /// Makes every check of a commit that does not depend on the content of all its files. Removes the paths of the returned
-/// submodules from `allowed`, so that their ignored files stay ignored.
+/// submodules from `allowed`, so that their ignored files stay ignored. The changes are those of the pending merge
+/// that need no candidate.
 fn select_candidates<'a>(
     tree: &mut OpenTree,
     context: TreeContext<'a>,
     paths: &[Vec<u8>],
     allowed: &mut Scope,
-) -> Result<(Vec<Candidate>, Vec<&'a GitSubmoduleChange>)> {
+) -> Result<(Vec<Candidate>, Vec<Change>, Vec<&'a GitSubmoduleChange>)> {
     let mut scope = Scope::from_arguments(paths);
     if tree.state().merge.is_some() && !scope.is_all() {
         return Err(Error::MergeInProgress("commit only some paths"));
@@ -212,9 +226,10 @@ fn select_candidates<'a>(
         warnings: Some(&report_warning),
         ..context
     };
-    let candidates = context.measure("detect", || {
-        find_candidates(tree, scan_context, &scope, allowed)
+    let (mut candidates, mut merged_changes) = context.measure("detect", || {
+        find_candidates_beside_merge(tree, scan_context, &scope, allowed)
     })?;
+    move_unpublished_changes(tree, context, &mut merged_changes, &mut candidates)?;
     let mut ambiguous_paths = list_ambiguous_paths(tree, context, &candidates)?;
     ambiguous_paths.retain(|path| scope.contains(path) && !allowed.contains(path));
     if !ambiguous_paths.is_empty() {
@@ -246,7 +261,36 @@ fn select_candidates<'a>(
             .chain(allowed_paths),
         &candidates,
     )?;
-    Ok((candidates, submodule_changes))
+    Ok((candidates, merged_changes, submodule_changes))
+}
+
+/// Replaces each of `merged_changes` whose content the store lacks, or whose path has a new credential, with one of the
+/// sorted `candidates`.
+fn move_unpublished_changes(
+    tree: &OpenTree,
+    context: TreeContext<'_>,
+    merged_changes: &mut Vec<Change>,
+    candidates: &mut Vec<Candidate>,
+) -> Result<()> {
+    let allowed = Scope::default();
+    let checker = ContentChecker::new(tree, context.history, &[], &allowed);
+    let may_have_damage = context.history.repository().may_have_damage();
+    let find_candidate = |cursor: &mut DirectoryCursor<'_>, change: &Change| {
+        let needs_check = change.new.is_some() && (may_have_damage || change.old.is_none());
+        if !needs_check || checker.is_published(&change.path, change.new)? {
+            return Ok(None);
+        }
+        let file = Candidate::find_file(cursor, &change.path)?;
+        Ok(file.or_else(|| Some(Candidate::new(change.path.clone(), None))))
+    };
+    let files = (tree.disk).map_with_cursors(merged_changes, LOOKUPS_PER_THREAD, find_candidate)?;
+    if files.iter().any(Option::is_some) {
+        let mut is_published = files.iter().map(Option::is_none);
+        merged_changes.retain(|_| is_published.next() == Some(true));
+        candidates.extend(files.into_iter().flatten());
+        candidates.sort_by(|left, right| left.path.cmp(&right.path));
+    }
+    Ok(())
 }
 
 fn check_is_not_empty(tree: &OpenTree, change_count: usize) -> Result<()> {

@@ -73,7 +73,9 @@ impl<'a> ContentChecker<'a> {
                     candidates,
                     FILES_PER_THREAD,
                     |cursor, candidate| match candidate.stat {
-                        Some(_) if !self.is_published(candidate)? => {
+                        Some(_)
+                            if !self.is_published(&candidate.path, candidate.stored_file)? =>
+                        {
                             self.examine_file(cursor, &candidate.path)
                         }
                         _ => Ok((None, None)),
@@ -89,13 +91,13 @@ impl<'a> ContentChecker<'a> {
         Ok(stats)
     }
 
-    /// Whether the store has the content of `candidate`, which has no pages to lose, and its name has no new credential.
-    fn is_published(&self, candidate: &Candidate) -> Result<bool> {
-        let Some(file) = candidate.stored_file else {
+    /// Whether the store has the content of `stored_file`, which has no pages to lose, and `path` has no new credential.
+    pub(super) fn is_published(&self, path: &[u8], stored_file: Option<FileState>) -> Result<bool> {
+        let Some(file) = stored_file else {
             return Ok(false);
         };
         Ok(self.history.repository().contains_artifact(file.content)?
-            && !self.has_credential_in_new_path(&candidate.path)?)
+            && !self.has_credential_in_new_path(path)?)
     }
 
     pub(crate) fn check_file(&self, cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<()> {

@@ -57,7 +57,11 @@ pub(crate) fn check_git_state(
         return Err(Error::StaleAfterGitReset(stale_paths));
     }
     let removed_paths = git.removed_paths.iter().copied();
-    let removed_paths = removed_paths.filter(|path| !allowed.contains(path));
+    let absent_paths = tree.kind.list_merged_deletions(tree)?;
+    let removed_paths = removed_paths.filter(|&path| {
+        !allowed.contains(path)
+            && (absent_paths.binary_search_by(|other| (**other).cmp(path))).is_err()
+    });
     let files = list_ignored_files(tree, context, removed_paths, RuleSource::Git)?;
     if !files.is_empty() {
         let paths = files.into_iter().map(|file| file.path);
@@ -66,18 +70,18 @@ pub(crate) fn check_git_state(
     select_submodule_changes(tree, context, allowed).map(drop)
 }
 
-/// Returns the untracked files in `scope` that git tracks although its rules ignore them.
+/// Returns the untracked files whose path `is_selected`, and that git tracks although its rules ignore them.
 ///
 /// git does not know `.weirignore`, so `git add --all` says nothing about the files that it matches. Those are left out
 /// with a warning, unless another parent of the pending merge tracks them.
 pub(crate) fn list_forced_files(
     tree: &mut OpenTree,
     context: TreeContext<'_>,
-    scope: &Scope,
+    is_selected: impl Fn(&[u8]) -> bool,
 ) -> Result<Vec<Candidate>> {
     let added_paths = context.git.iter().flat_map(|git| &git.added_paths);
     let added_paths = Vec::from_iter(added_paths.copied().filter(|path| {
-        scope.contains(path)
+        is_selected(path)
             && tree.cache.index().get(path).is_none()
             && !path.split(|&byte| byte == b'/').any(is_reserved)
     }));

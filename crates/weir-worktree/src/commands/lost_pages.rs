@@ -7,7 +7,7 @@ use weir_format::FileState;
 use super::git_checks::list_forced_files;
 use crate::disk::{Timestamp, hash_path};
 use crate::open_tree::OpenTree;
-use crate::scan::{Candidate, Scope};
+use crate::scan::Candidate;
 use crate::{Result, TreeContext};
 
 const FILES_PER_THREAD: usize = 16;
@@ -27,7 +27,7 @@ pub(crate) fn list_changed_files(
     }
     let (scanner, detector) = tree.create_scanner();
     let mut candidates = detector.scan(scanner)?.candidates;
-    candidates.extend(list_forced_files(tree, context, &Scope::all())?);
+    candidates.extend(list_forced_files(tree, context, |_| true)?);
     candidates.retain(|candidate| candidate.stat.is_some());
     Ok(candidates)
 }

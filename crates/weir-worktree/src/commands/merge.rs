@@ -270,6 +270,7 @@ fn check_out_result(
     let update = Update {
         changes,
         new_manifest: (!is_visible).then_some(manifest),
+        has_intact_blobs: !context.history.repository().may_have_damage(),
         ..Update::new(TreeState {
             id: Some(id),
             ..state
@@ -310,6 +311,7 @@ fn leave_result_pending(
         ..state
     });
     update.conflict_records = conflict_records;
+    update.has_intact_blobs = !context.history.repository().may_have_damage();
     // An earlier edit of a conflicted file would count as its resolution, and an abort would discard it.
     let kept_files = result.conflicts.iter().map(|conflict| {
         let file = tree.cache.index().get_file(&conflict.path);

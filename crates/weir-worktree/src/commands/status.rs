@@ -4,7 +4,7 @@ use weir_format::FileState;
 use weir_history::Change;
 
 use super::ambiguous_deletions::update_ambiguous_deletions;
-use super::candidates::find_candidates;
+use super::candidates::find_candidates_beside_merge;
 use super::content_check::list_ambiguous_paths;
 use crate::disk::{DirectoryCursor, Fingerprint, hash_path};
 use crate::open_tree::OpenTree;
@@ -74,7 +74,8 @@ impl From<Change> for PathChange {
 pub(super) type Observation = Option<(FileState, Option<Fingerprint>)>;
 
 pub(crate) fn get_status(tree: &mut OpenTree, context: TreeContext<'_>) -> Result<Status> {
-    let candidates = find_candidates(tree, context, &Scope::all(), &Scope::default())?;
+    let (candidates, merged_changes) =
+        find_candidates_beside_merge(tree, context, &Scope::all(), &Scope::default())?;
     update_ambiguous_deletions(tree, context)?;
     let ignored_paths = tree.kind.list_damaged_ignored_paths(tree)?;
     for path in [
@@ -85,7 +86,7 @@ pub(crate) fn get_status(tree: &mut OpenTree, context: TreeContext<'_>) -> Resul
     {
         context.warn(WarningKind::PossiblyDamaged, &path);
     }
-    let changes = classify_candidates(tree, candidates)?;
+    let changes = classify_candidates(tree, candidates, merged_changes)?;
     // A merged or restored file that the agent has reset is no change, and differs from what was written.
     let overrides = tree
         .journal
@@ -93,13 +94,13 @@ pub(crate) fn get_status(tree: &mut OpenTree, context: TreeContext<'_>) -> Resul
         .iter()
         .flat_map(|transition| &transition.overrides);
     let reset_files: Vec<_> = overrides
-        .map(|written| (written, tree.cache.index().get_file(&written.path)))
-        .filter(|(written, tracked)| written.new != *tracked)
-        .filter(|(written, _)| {
+        .filter(|written| {
             changes
                 .binary_search_by(|change| change.path.cmp(&written.path))
                 .is_err()
         })
+        .map(|written| (written, tree.cache.index().get_file(&written.path)))
+        .filter(|(written, tracked)| written.new != *tracked)
         .map(|(written, tracked)| (written.path.clone(), tracked))
         .collect();
     record_edits(
@@ -157,20 +158,23 @@ pub(crate) fn list_changes(
     context: TreeContext<'_>,
     paths: &[Vec<u8>],
 ) -> Result<Vec<Change>> {
-    let candidates = find_candidates(
+    let (candidates, mut changes) = find_candidates_beside_merge(
         tree,
         context,
         &Scope::from_arguments(paths),
         &Scope::default(),
     )?;
-    hash_candidates(tree, candidates)
+    changes.extend(hash_candidates(tree, candidates)?);
+    changes.sort_by(|left, right| left.path.cmp(&right.path));
+    Ok(changes)
 }
 
-/// Returns the candidates that are changes. Untracked files are not read, unless an update has just
+/// Returns `merged_changes` and the candidates that are changes. Untracked files are not read, unless an update has just
 /// written or deleted their path.
 pub(super) fn classify_candidates(
     tree: &mut OpenTree,
     candidates: Vec<Candidate>,
+    merged_changes: Vec<Change>,
 ) -> Result<Vec<PathChange>> {
     let (mut tracked, untracked): (Vec<_>, Vec<_>) = candidates
         .into_iter()
@@ -179,6 +183,7 @@ pub(super) fn classify_candidates(
     tracked.extend(unsynced);
     let mut changes: Vec<PathChange> = hash_candidates(tree, tracked)?
         .into_iter()
+        .chain(merged_changes)
         .map(PathChange::from)
         .collect();
     changes.extend(untracked.into_iter().map(|added| PathChange {

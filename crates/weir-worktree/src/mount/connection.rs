@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use weir_format::FileState;
 use weir_format::path::{is_reserved, to_prefix};
+use weir_history::Change;
 use weir_os::unix_socket::connect_unix_socket;
 
 use super::protocol::{Channel, ControlReply, ControlRequest, Listing, STORES_LOST};
@@ -29,8 +30,12 @@ pub(super) struct ServerConnection {
     channel: Mutex<Channel>,
     /// That of the server's protocol, after [`Self::open_with_version`].
     pub version: u32,
-    /// Outside this scope the mount equals the index, apart from changes that the server has yet to report.
+    /// Outside this scope and `merged_changes` the mount equals the index, apart from changes that the server has yet
+    /// to report.
     dirty_paths: Mutex<Scope>,
+    /// The files that the pending merge has stored or deleted, sorted by path. Outside `dirty_paths` the mount still has
+    /// exactly those. The server reports each edit of one, so no listing needs to name them.
+    merged_changes: Mutex<Vec<Change>>,
     change_log: Mutex<ChangeLog>,
 }
 
@@ -41,6 +46,7 @@ impl ServerConnection {
             channel: Mutex::new(Channel::new(stream)),
             version: 0,
             dirty_paths: Mutex::new(Scope::all()),
+            merged_changes: Mutex::default(),
             change_log: Mutex::default(),
         })
     }
@@ -92,10 +98,85 @@ impl ServerConnection {
     /// another mount covers, since the server learns of no edit there.
     pub(super) fn list_dirty_paths(&self, disk: &Disk, index: &Index) -> Result<Scope> {
         self.refresh_dirty_paths(index, false)?;
-        self.list_known_dirty_paths(disk)
+        let mut paths = self.list_known_dirty_paths(disk)?;
+        paths.extend(self.merged_changes.lock().iter().map(get_path));
+        Ok(paths)
     }
 
-    /// As [`Self::list_dirty_paths`], without a request. The change log takes them as unobserved.
+    /// Records that the server has applied `changes`, which are relative to the index and sorted by path. The paths of the
+    /// previous ones become dirty.
+    pub(super) fn replace_merged_changes(&self, changes: Vec<Change>) {
+        let previous_changes = std::mem::replace(&mut *self.merged_changes.lock(), changes);
+        (self.dirty_paths.lock()).extend(previous_changes.iter().map(get_path));
+    }
+
+    /// Forgets the merged changes, which the index must have by now.
+    pub(super) fn clear_merged_changes(&self) {
+        *self.merged_changes.lock() = Vec::new();
+    }
+
+    /// The server learns of no edit below a mount point.
+    fn has_merged_changes(&self, disk: &Disk) -> Result<bool> {
+        Ok(!self.merged_changes.lock().is_empty() && disk.list_mount_points()?.is_empty())
+    }
+
+    /// See [`crate::tree_kind::TreeKind::list_merged_deletions`].
+    pub(super) fn list_merged_deletions(&self, disk: &Disk, index: &Index) -> Result<Vec<Vec<u8>>> {
+        if !self.has_merged_changes(disk)? {
+            return Ok(Vec::new());
+        }
+        self.refresh_dirty_paths(index, false)?;
+        let changes = self.merged_changes.lock();
+        let deletions = changes.iter().filter(|change| change.new.is_none());
+        Ok(deletions.map(|change| change.path.clone()).collect())
+    }
+
+    /// See [`crate::tree_kind::TreeKind::scan_beside_merge`].
+    pub(super) fn scan_beside_merge(
+        &self,
+        scanner: Scanner<'_>,
+    ) -> Result<Option<(ScanResult, Vec<Change>)>> {
+        if !self.has_merged_changes(scanner.disk)? {
+            return Ok(None);
+        }
+        let stored_files = self.refresh_dirty_paths(scanner.index, false)?;
+        let dirty_paths = self.list_known_dirty_paths(scanner.disk)?;
+        let stored_paths = stored_files.iter().map(|(path, _)| &**path).collect();
+        let result = self.scan_paths(scanner, &dirty_paths, &stored_paths)?;
+        Ok(Some((result, self.merged_changes.lock().clone())))
+    }
+
+    /// Examines `dirty_paths`, and asks the server about the tracked ones among `stored_paths`. There can be thousands of
+    /// those, and an `lstat` of each would be a request through the mount.
+    fn scan_paths(
+        &self,
+        scanner: Scanner<'_>,
+        dirty_paths: &Scope,
+        stored_paths: &HashSet<&[u8]>,
+    ) -> Result<ScanResult> {
+        let (replaced_paths, mut other_paths): (Vec<_>, Vec<_>) = (dirty_paths.iterate_roots())
+            .partition(|&path| stored_paths.contains(path) && scanner.index.get(path).is_some());
+        let Some(stats) = read_stats(self, scanner.disk, &replaced_paths)? else {
+            return scanner.scan(dirty_paths);
+        };
+        let mut candidates = Vec::new();
+        for (path, stat) in replaced_paths.into_iter().zip(stats) {
+            match stat {
+                Some(stat) => candidates.push(Candidate {
+                    path: path.to_vec(),
+                    stat: Some(stat.into()),
+                    stored_file: Some(stat.file),
+                }),
+                None => other_paths.push(path),
+            }
+        }
+        let mut result = scanner.scan(&other_paths.into_iter().map(<[u8]>::to_vec).collect())?;
+        result.candidates.extend(candidates);
+        (result.candidates).sort_by(|left, right| left.path.cmp(&right.path));
+        Ok(result)
+    }
+
+    /// As [`Self::list_dirty_paths`], without a request or the merged changes. The change log takes them as unobserved.
     fn list_known_dirty_paths(&self, disk: &Disk) -> Result<Scope> {
         let mut dirty_paths = self.dirty_paths.lock().clone();
         dirty_paths.extend(disk.list_mount_points()?.iterate_paths());
@@ -126,6 +207,7 @@ impl ServerConnection {
         &self,
         index: &Index,
     ) -> Result<Vec<(Bytes, FileState)>> {
+        self.replace_merged_changes(Vec::new());
         self.refresh_dirty_paths(index, true)
     }
 
@@ -165,8 +247,18 @@ impl ServerConnection {
                 }
             }
         }
+        let mut merged_changes = self.merged_changes.lock();
+        if !merged_changes.is_empty() {
+            let mut examined_paths = dirty_paths.clone();
+            examined_paths.extend(listing.roots.iter().map(|root| &**root));
+            merged_changes.retain(|change| !examined_paths.contains(&change.path));
+        }
         Ok(stored_files)
     }
+}
+
+fn get_path(change: &Change) -> &[u8] {
+    &change.path
 }
 
 /// The server knows every edit, so only those are examined.
@@ -177,29 +269,13 @@ impl ChangeDetector for Arc<ServerConnection> {
 
     fn scan_scope(&mut self, scanner: Scanner<'_>, scope: &Scope) -> Result<ScanResult> {
         let stored_files = self.refresh_dirty_paths(scanner.index, false)?;
-        let dirty_paths = self.list_known_dirty_paths(scanner.disk)?.intersect(scope);
-        // A pending merge leaves thousands of these, and an `lstat` of each would be a request through the mount.
-        let stored_paths: HashSet<&[u8]> = stored_files.iter().map(|(path, _)| &**path).collect();
-        let (replaced_paths, mut other_paths): (Vec<_>, Vec<_>) = (dirty_paths.iterate_roots())
-            .partition(|&path| stored_paths.contains(path) && scanner.index.get(path).is_some());
-        let Some(stats) = read_stats(self, scanner.disk, &replaced_paths)? else {
-            return scanner.scan(&dirty_paths);
-        };
-        let mut candidates = Vec::new();
-        for (path, stat) in replaced_paths.into_iter().zip(stats) {
-            match stat {
-                Some(stat) => candidates.push(Candidate {
-                    path: path.to_vec(),
-                    stat: Some(stat.into()),
-                    stored_file: Some(stat.file),
-                }),
-                None => other_paths.push(path),
-            }
-        }
-        let mut result = scanner.scan(&other_paths.into_iter().map(<[u8]>::to_vec).collect())?;
-        result.candidates.extend(candidates);
-        (result.candidates).sort_by(|left, right| left.path.cmp(&right.path));
-        Ok(result)
+        let mut dirty_paths = self.list_known_dirty_paths(scanner.disk)?;
+        let mut stored_paths = HashSet::from_iter(stored_files.iter().map(|(path, _)| &**path));
+        let merged_changes = self.merged_changes.lock();
+        dirty_paths.extend(merged_changes.iter().map(get_path));
+        let written_files = merged_changes.iter().filter(|change| change.new.is_some());
+        stored_paths.extend(written_files.map(get_path));
+        self.scan_paths(scanner, &dirty_paths.intersect(scope), &stored_paths)
     }
 
     fn mark_dirty(&mut self, path: &[u8]) {

@@ -3,6 +3,7 @@
 //! The server applies an update as one durable record with a marker. So a recovery needs to examine no file: the marker
 //! tells whether the journal's unfinished transition has happened.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -22,10 +23,12 @@ use crate::flush::{FlushPriority, InodeChange, SyncOutcome, UnsyncedFile, sync_f
 use crate::index::Index;
 use crate::journal::{Findings, Phase, Transition, WriteProgress};
 use crate::open_tree::OpenTree;
-use crate::scan::{ChangeDetector, Scope};
+use crate::scan::{ChangeDetector, ScanResult, Scanner, Scope};
 use crate::state_directory::UpdateTag;
 use crate::tree_kind::{PreparedCommit, TreeKind};
-use crate::update::{PathState, PlannedUpdate, list_overrides, store_commit, store_manifest};
+use crate::update::{
+    Action, PathState, PlannedUpdate, list_overrides, store_commit, store_manifest,
+};
 use crate::{Error, Result, TreeContext, TreeState};
 
 pub(crate) struct MountedFiles {
@@ -93,6 +96,14 @@ impl TreeKind for MountedFiles {
     fn list_dirty_paths(&self, tree: &OpenTree) -> Result<Scope> {
         self.connection
             .list_dirty_paths(&tree.disk, tree.cache.index())
+    }
+
+    fn scan_beside_merge(&self, scanner: Scanner<'_>) -> Result<Option<(ScanResult, Vec<Change>)>> {
+        self.connection.scan_beside_merge(scanner)
+    }
+
+    fn list_merged_deletions(&self, tree: &OpenTree) -> Result<Vec<Vec<u8>>> {
+        (self.connection).list_merged_deletions(&tree.disk, tree.cache.index())
     }
 
     fn read_mounted_stats(
@@ -206,9 +217,14 @@ impl TreeKind for MountedFiles {
             ..Transition::default()
         };
         store_commit(tree, context, &commit, transition)?;
+        self.move_index(tree, context, &commit);
+        let is_examined = |change: &&Change| {
+            (commit.examined_paths).is_none_or(|paths| paths.contains(&change.path))
+        };
+        let edits = commit.changes.iter().filter(is_examined);
         let result = context
             .measure("files", || {
-                self.release_edits(tree, commit.manifest.id(), commit.changes)
+                self.release_edits(tree, commit.manifest.id(), edits)
             })
             .and_then(|()| {
                 tree.journal
@@ -250,6 +266,29 @@ impl MountedFiles {
         self.connection.send_request(&ControlRequest::SyncMarker)
     }
 
+    /// Makes the index list the stored manifest of `commit`.
+    fn move_index(
+        &self,
+        tree: &mut OpenTree,
+        context: TreeContext<'_>,
+        commit: &PreparedCommit<'_>,
+    ) {
+        let id = commit.manifest.id();
+        // Applying the changes one by one would decode each of their directories, and make each path dirty.
+        if let Some(paths) = commit.examined_paths
+            && let Ok(files) = context.history.load_tree(id)
+        {
+            tree.cache.move_to_tree(files, commit.changes);
+            self.connection.clear_merged_changes();
+            for path in paths.iterate_paths() {
+                tree.detector.mark_dirty(path);
+            }
+        } else {
+            self.connection.replace_merged_changes(Vec::new());
+            tree.move_index(Some(id), commit.iterate_changes());
+        }
+    }
+
     fn switch_files(
         &self,
         tree: &mut OpenTree,
@@ -257,6 +296,11 @@ impl MountedFiles {
         planned: &PlannedUpdate<'_>,
     ) -> Result<()> {
         let PlannedUpdate { update, plan, .. } = planned;
+        let begins_merge = update.state.merge.is_some()
+            && matches!(tree.journal.phase(), Phase::Updating { previous } if previous.merge.is_none());
+        if begins_merge || update.state.merge.is_none() || !update.changes.is_empty() {
+            self.connection.replace_merged_changes(Vec::new());
+        }
         let absent_files = plan
             .actions
             .iter()
@@ -288,8 +332,18 @@ impl MountedFiles {
             context.measure("files", || self.send_update(&request))
         });
         result?;
+        let mut merged_changes = Vec::new();
+        if begins_merge {
+            merged_changes = list_stored_merge_changes(tree, planned);
+        }
+        let mut merged_paths = merged_changes.iter().map(|change| &change.path).peekable();
         for path in update.overrides.keys() {
-            tree.detector.mark_dirty(path);
+            if merged_paths.next_if_eq(&path).is_none() {
+                tree.detector.mark_dirty(path);
+            }
+        }
+        if begins_merge {
+            self.connection.replace_merged_changes(merged_changes);
         }
         if let Some(manifest) = update.new_manifest {
             context.measure("sync", || store_manifest(context, manifest))?;
@@ -319,10 +373,13 @@ impl MountedFiles {
     }
 
     /// Makes the committed `changes` durable in the mount, and frees their copies on disk.
-    fn release_edits(&self, tree: &OpenTree, id: Id, changes: &[Change]) -> Result<()> {
-        let files = changes
-            .iter()
-            .filter_map(|change| Some((change.path.clone().into(), change.new?)));
+    fn release_edits<'a>(
+        &self,
+        tree: &OpenTree,
+        id: Id,
+        changes: impl Iterator<Item = &'a Change>,
+    ) -> Result<()> {
+        let files = changes.filter_map(|change| Some((change.path.clone().into(), change.new?)));
         let request = ControlRequest::ReleaseEdits(Marker::Commit(id), files.collect());
         let mut kept_files = Vec::new();
         for path in self.connection.send_request::<Vec<Bytes>>(&request)? {
@@ -422,7 +479,7 @@ impl MountedFiles {
         }
         // The marker would end a repeated recovery before it has found the same files.
         if ambiguous_files.is_empty() {
-            self.release_edits(tree, id, &changes)?;
+            self.release_edits(tree, id, changes.iter())?;
         }
         Ok(ambiguous_files)
     }
@@ -441,6 +498,31 @@ fn create_update_request(tree: &OpenTree, context: TreeContext<'_>) -> UpdateReq
         changes: Vec::new(),
         absent_paths: Vec::new(),
     }
+}
+
+/// Returns the changes that the merge of `planned` makes without a conflict, at paths that had no edit.
+fn list_stored_merge_changes(tree: &OpenTree, planned: &PlannedUpdate<'_>) -> Vec<Change> {
+    let conflicts = (planned.update.state.merge.iter()).flat_map(|merge| &merge.conflicts);
+    let conflicted_paths = HashSet::<&[u8]>::from_iter(conflicts.map(|conflict| &*conflict.path));
+    let records = tree.journal.conflict_records().iter();
+    let unstored_ids = HashSet::<Id>::from_iter(records.map(|record| record.id));
+    let actions = planned.plan.actions.iter().filter(|action| {
+        let was_unedited = match action.found {
+            PathState::Unmodified(_) => true,
+            PathState::Absent => tree.cache.index().get(&action.path).is_none(),
+            _ => false,
+        };
+        was_unedited
+            && action.is_needed()
+            && !conflicted_paths.contains(&*action.path)
+            && (action.new).is_none_or(|file| !unstored_ids.contains(&file.content.id))
+    });
+    let to_change = |action: &Action<'_>| Change {
+        path: action.path.to_vec(),
+        old: action.found.get_file(),
+        new: action.new,
+    };
+    actions.map(to_change).collect()
 }
 
 fn list_file_changes(tree: &OpenTree, planned: &PlannedUpdate<'_>) -> Result<Vec<FileChange>> {

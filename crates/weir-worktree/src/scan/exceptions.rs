@@ -46,6 +46,10 @@ impl IgnoreExceptions {
         })
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_path.is_empty()
+    }
+
     pub(crate) fn iterate_paths(&self, kind: Exception) -> impl Iterator<Item = &Vec<u8>> {
         let entries = self
             .by_path

@@ -25,10 +25,11 @@ struct DeletedFiles {
     is_any_directory_absent: bool,
 }
 
-/// Looks for the new paths of the deleted files among `candidates`.
-pub(crate) fn find_ignored_moves(
+/// Looks for the new paths of the deleted files among `candidates`. `added_paths` are the new files that those leave out.
+pub(crate) fn find_ignored_moves<'a>(
     scanner: Scanner<'_>,
     candidates: &[Candidate],
+    added_paths: impl Iterator<Item = &'a [u8]>,
 ) -> Result<IgnoredMoves> {
     let mut moves = IgnoredMoves::default();
     if candidates.iter().all(|candidate| candidate.stat.is_some()) {
@@ -41,6 +42,7 @@ pub(crate) fn find_ignored_moves(
     // The ends of the deleted paths, by the name of the directory that precedes them.
     let mut suffixes_by_name: BTreeMap<&[u8], BTreeSet<&[u8]>> = BTreeMap::new();
     let mut scope = Scope::default();
+    scope.extend(added_paths.filter_map(|path| index.find_untracked_ancestor(path)));
     for Candidate { path, stat, .. } in candidates {
         if let Some(new_directory) = index.find_untracked_ancestor(path) {
             scope.insert(new_directory);

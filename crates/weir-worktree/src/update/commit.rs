@@ -56,6 +56,7 @@ pub(crate) fn apply_commit(
         ..Transition::default()
     };
     store_commit(tree, context, &commit, transition)?;
+    tree.move_index(id, commit.iterate_changes());
     // The commit exists and is being pushed, so the command must not fail. A recovery finishes the transition.
     if let Err(error) = tree.journal.finish_transition(read_time, is_changed) {
         tracing::warn!(%error, "cannot record the end of a commit");
@@ -63,19 +64,15 @@ pub(crate) fn apply_commit(
     Ok(())
 }
 
-/// Durably begins `transition` and stores the manifest of `commit`. The caller must finish the transition.
+/// Durably begins `transition` and stores the manifest of `commit`. The caller must move the index, and finish the
+/// transition.
 pub(crate) fn store_commit(
     tree: &mut OpenTree,
     context: TreeContext<'_>,
     commit: &PreparedCommit<'_>,
     transition: Transition,
 ) -> Result<()> {
-    let PreparedCommit {
-        manifest,
-        changes,
-        fingerprints,
-        ..
-    } = commit;
+    let manifest = commit.manifest;
     let id = Some(manifest.id());
     let mut state = TreeState::new(id, manifest.header().branch.clone());
     // A commit on another branch sets the work aside, instead of finishing a `land`.
@@ -93,9 +90,7 @@ pub(crate) fn store_commit(
         context.sink.begin_flush()?;
         let synced = tree.journal.sync_saved();
         synced.and(context.sink.flush().map_err(Into::into))
-    })?;
-    tree.move_index(id, changes.iter().zip(fingerprints.iter().copied()));
-    Ok(())
+    })
 }
 
 /// Returns the modified paths of a commit that the agent may have replaced instead of overwritten: those in a

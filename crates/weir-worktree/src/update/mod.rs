@@ -29,7 +29,7 @@ use weir_format::{FileState, Id, Manifest, Record};
 use weir_history::{Change, History};
 
 pub(crate) use self::commit::{apply_commit, store_commit};
-pub(crate) use self::plan::{Overwrite, PathState};
+pub(crate) use self::plan::{Action, Overwrite, PathState};
 use self::plan::{Plan, Planner, Step};
 pub(crate) use self::recovery::recover;
 use self::recovery::undo_failed_update;
@@ -63,6 +63,8 @@ pub(crate) struct Update<'a> {
     pub overrides: BTreeMap<Vec<u8>, (Option<FileState>, Overwrite)>,
     /// The manifest of `state`, if it must be stored. Its blobs already are.
     pub new_manifest: Option<&'a Manifest>,
+    /// Whether each blob to write is known to be in the repository or in `conflict_records`.
+    pub has_intact_blobs: bool,
     /// The content of `overrides` that the repository lacks, if the update begins a pending merge.
     pub conflict_records: Vec<Record>,
     /// The untracked paths of `overrides` that the next commit takes even if they are ignored.
@@ -81,6 +83,7 @@ impl Update<'_> {
             overwrite: Overwrite::Nothing,
             overrides,
             new_manifest: None,
+            has_intact_blobs: false,
             conflict_records: Vec::new(),
             included_paths: Vec::new(),
             emptied_volumes: Scope::default(),
@@ -98,14 +101,14 @@ impl Update<'_> {
                 new: change.new,
                 tracked: Some(change.old),
                 overwrite: self.overwrite,
-                is_referenced: self.new_manifest.is_none(),
+                is_referenced: self.new_manifest.is_none() || self.has_intact_blobs,
             })
             .chain(self.overrides.iter().map(|(path, &(new, overwrite))| Step {
                 path,
                 new,
                 tracked: None,
                 overwrite,
-                is_referenced: false,
+                is_referenced: self.has_intact_blobs,
             }))
             .collect();
         steps.sort_by_key(|step| step.path);

@@ -35,7 +35,7 @@ pub(crate) struct Step<'a> {
     /// The checked-out manifest's file at `path`, if a diff has looked that up already.
     pub tracked: Option<Option<FileState>>,
     pub overwrite: Overwrite,
-    /// Whether a visible manifest has `new`, which proves that its content has been stored.
+    /// Whether a visible manifest or a merge has `new`, which proves that its content has been stored.
     pub is_referenced: bool,
 }
 

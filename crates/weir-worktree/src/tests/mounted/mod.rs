@@ -5,6 +5,7 @@ mod build_directories;
 pub(crate) mod delayed_replies;
 mod differential;
 mod foreign_mounts;
+mod merges;
 mod recovery;
 mod shared_content;
 mod updates;
