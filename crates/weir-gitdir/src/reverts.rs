@@ -1,6 +1,7 @@
 //! Finds git's reverts of commits whose real parents are left out. Such a revert also undoes every commit between that
 //! one and the parent that git sees.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -65,23 +66,32 @@ pub(crate) fn list_reverted_paths(
     {
         return Ok(Vec::new());
     }
-    if matches!(parents, [ours, theirs] if ours == theirs) {
+    let is_pick = matches!(parents, [ours, theirs] if ours == theirs);
+    if is_pick {
         for edit in committed_edits.iter_mut().chain([&mut staged_edit]) {
             mark_picked_files(record, edit);
         }
-    } else if parents.len() > 1 {
-        mark_merged_files(record, graph, parents, &mut staged_edit)?;
     }
     let contained_commits = graph.find_reachable_commits(&bases);
-    let merged_sides = read_merged_sides(record, graph, parents, diff.index)?;
-    let mut reverted_paths = Vec::new();
-    for commit in &record.commits {
-        let is_named = named_ids.contains(&commit.git_id);
-        if commit.ancestry == Ancestry::Complete
-            || !is_named && !contained_commits.contains_key(&commit.git_id)
-        {
-            continue;
+    let commits = Vec::from_iter(record.commits.iter().filter(|commit| {
+        commit.ancestry != Ancestry::Complete
+            && (named_ids.contains(&commit.git_id)
+                || contained_commits.contains_key(&commit.git_id))
+    }));
+    let merged_sides = read_merged_sides(record, graph, parents, diff.index, &commits)?;
+    // Marking compares all merged files, and the first path of most commits rules out a revert.
+    let marked_edit = OnceCell::new();
+    let get_marked_edit = || -> io::Result<&Edit> {
+        if marked_edit.get().is_none() && parents.len() > 1 && !is_pick {
+            let mut edit = staged_edit.clone();
+            mark_merged_files(record, graph, parents, &mut edit)?;
+            marked_edit.get_or_init(|| edit);
         }
+        Ok(marked_edit.get().unwrap_or(&staged_edit))
+    };
+    let mut reverted_paths = Vec::new();
+    for commit in commits {
+        let is_named = named_ids.contains(&commit.git_id);
         let side = merged_sides
             .iter()
             .find(|side| side.commit_ids.contains(&commit.git_id));
@@ -109,9 +119,13 @@ pub(crate) fn list_reverted_paths(
                 is_named || !candidates.is_empty()
             })?;
             let mut revert = is_named.then_some((&staged_edit, true));
-            for candidate in candidates {
-                if revert.is_none() && is_revert(candidate.0, &changes, graph)? {
-                    revert = Some(candidate);
+            for (mut edit, is_staged) in candidates.into_iter().filter(|_| !is_named) {
+                if std::ptr::eq(edit, &staged_edit) {
+                    edit = get_marked_edit()?;
+                }
+                if is_revert(edit, &changes, graph)? {
+                    revert = Some((edit, is_staged));
+                    break;
                 }
             }
             let Some((edit, is_staged)) = revert else {
@@ -210,11 +224,13 @@ fn list_staged_changes(diff: &IndexDiff<'_>) -> Edit {
         .collect()
 }
 
+/// Returns the later `parents` that have one of `commits` which the first lacks.
 fn read_merged_sides<'a>(
     record: &Record,
     graph: &CommitGraph<'_>,
     parents: &[Id],
     git_index: &'a Index,
+    commits: &[&CommitRecord],
 ) -> io::Result<Vec<MergedSide<'a>>> {
     let mut sides = Vec::new();
     for index in (1..parents.len()).filter(|&index| parents[index] != parents[0]) {
@@ -223,17 +239,18 @@ fn read_merged_sides<'a>(
         let Some(their_commit) = their_commits.first() else {
             continue;
         };
+        let our_ancestors = graph.find_reachable_commits(&our_commits);
+        let their_ids = graph.find_reachable_commits(&their_commits).into_keys();
+        let commit_ids = HashSet::from_iter(their_ids.filter(|id| !our_ancestors.contains_key(id)));
+        if !(commits.iter()).any(|commit| commit_ids.contains(&commit.git_id)) {
+            continue;
+        }
         let tree_id = graph.find_tree(their_commit.git_id)?;
         let diff = IndexDiff::compare_with_stored_tree(git_index, Some(tree_id), graph)?;
         let mut edit = list_staged_changes(&diff);
         let mut parents = parents.to_vec();
         parents.swap(0, index);
         mark_merged_files(record, graph, &parents, &mut edit)?;
-        let our_ancestors = graph.find_reachable_commits(&our_commits);
-        let their_ids = graph.find_reachable_commits(&their_commits).into_keys();
-        let commit_ids = their_ids
-            .filter(|id| !our_ancestors.contains_key(id))
-            .collect();
         sides.push(MergedSide {
             diff,
             commit_ids,

@@ -62,6 +62,25 @@ impl GitDirectory {
         Ok(())
     }
 
+    /// Does the next command's [`Self::read_index`] ahead of time, if git has changed neither `HEAD` nor the index in which
+    /// the last update staged a merge. That compares every merged file with the trees of the parents.
+    pub fn read_merge_index(&mut self) -> Result<()> {
+        let Some(version) = self.merge_index_version.take() else {
+            return Ok(());
+        };
+        let path = self.files.join(GuardedFile::Index.get_name());
+        if self.is_pending()
+            || self.is_replaced()?
+            || IndexVersion::read(&path)? != Some(version)
+            || self.find_head_change()?.is_some()
+        {
+            return Ok(());
+        }
+        let result = self.read_index(true);
+        self.release_index();
+        result
+    }
+
     /// Frees the index that [`Self::read_index`] has kept for an update. Call it when a command ends.
     pub fn release_index(&mut self) {
         (self.old_index.index, self.prepared_trees) = (None, None);

@@ -103,6 +103,10 @@ impl GitDirectory {
             && self.record.index == IndexState::default()
         {
             self.index_version = IndexVersion::read(path)?;
+        } else if let Some((path, _)) = &index
+            && !target.merged_files.is_empty()
+        {
+            self.merge_index_version = IndexVersion::read(path)?;
         }
         barrier.publish_index(index.as_ref().map(|(path, _)| &**path))?;
         Ok(self)

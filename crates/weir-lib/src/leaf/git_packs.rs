@@ -210,7 +210,10 @@ impl GitEntry {
         loop {
             thread::sleep(MAINTENANCE_DELAY);
             let _scope = budget.as_ref().map(|budget| budget.enter_scope());
-            let guard = self.directory.lock();
+            let mut guard = self.directory.lock();
+            if let Some(Err(error)) = guard.as_mut().map(GitDirectory::read_merge_index) {
+                tracing::debug!(%error, "cannot read the index of a pending merge");
+            }
             let maintenance = (guard.as_ref())
                 .filter(|open| {
                     self.maintenance.is_due.load(Ordering::SeqCst)

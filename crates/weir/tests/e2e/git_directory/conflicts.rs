@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project, start_task};
-use crate::support::{Agent, Cluster, get_string};
+use crate::support::{Agent, Cluster, get_string, wait_until};
 
 fn format_text(first_line: &str) -> String {
     let lines = String::from_iter((0..40).map(|number| format!("{number}\n")));
@@ -268,4 +268,28 @@ fn git_works_during_a_conflict_between_the_first_and_the_third_parent() {
         alice.run_git("diff --name-only --diff-filter=U"),
         "added.txt"
     );
+}
+
+#[test]
+fn git_changes_the_index_of_a_merge_that_the_daemon_has_read_ahead() {
+    let (_cluster, alice) = start_project();
+    for branch in ["theirs", "ours"] {
+        start_task(&alice, branch);
+        alice.write_file("conflict", branch);
+        alice.write_file(format!("{branch}.txt"), branch);
+        alice.commit_and_push(branch);
+    }
+    (alice.try_json(&["merge", "theirs"])).expect_error(3, "merge_conflict");
+    wait_until("the record has the merge's added file", || {
+        (alice.read_file(".git/weir/record.json")).contains("theirs.txt")
+    });
+    alice.write_file("conflict", "resolved");
+    alice.write_file("forced.log", "forced");
+    alice.run_git("add --force conflict forced.log");
+    alice.commit_and_push("Merge");
+    let files = alice.try_git("ls-tree --name-only HEAD").expect_success();
+    for path in ["forced.log", "ours.txt", "theirs.txt"] {
+        assert!(files.lines().any(|line| line == path), "{files}");
+    }
+    assert!(list_changed_paths(&alice).is_empty());
 }
