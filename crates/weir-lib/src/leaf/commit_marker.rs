@@ -4,8 +4,10 @@
 use std::fs;
 use std::io;
 use std::os::unix::fs::symlink;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::thread;
 
 use weir_format::{Id, Manifest, Record};
 use weir_history::{HistoryError, RecordSink};
@@ -70,7 +72,23 @@ impl CommitMarker<'_> {
         replace_symlink(&self.get_path().with_file_name(OWN_COMMITS_FILE), &target)
     }
 
+    /// Starts an fsync of `.weir`, which runs beside the scan. The next manifest is written only after it has succeeded.
+    pub(crate) fn begin_directory_sync(&self) -> ApiResult<()> {
+        let directory = self.0.tree_root.join(LEAF_DIRECTORY);
+        let path = directory.clone();
+        match thread::Builder::new().spawn(move || sync_directory(&path)) {
+            Ok(thread) => *self.0.directory_sync.lock() = Some(thread),
+            Err(_) => sync_directory(&directory).with_path(&directory)?,
+        }
+        Ok(())
+    }
+
     fn write_marker(&self, manifest: &Manifest) -> ApiResult<()> {
+        let directory = self.0.tree_root.join(LEAF_DIRECTORY);
+        if let Some(thread) = self.0.directory_sync.lock().take() {
+            let result = thread.join().unwrap_or_else(|panic| resume_unwind(panic));
+            result.with_path(&directory)?;
+        }
         let path = self.get_path();
         allow_absence(fs::remove_file(&path))
             .and_then(|_| symlink(format!("{}:{}", manifest.id(), *PROCESS_KEY), &path))
@@ -82,7 +100,6 @@ impl CommitMarker<'_> {
         }
         // Only these commits can await a landing: a merge may resolve the conflicts of a `land`.
         if header.parents.len() > 1 || is_protected {
-            let directory = self.0.tree_root.join(LEAF_DIRECTORY);
             sync_directory(&directory).with_path(&directory)?;
         }
         Ok(())

@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Once, OnceLock};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ pub struct Session<'a> {
     pub(super) checked_private_id: OnceLock<Option<weir_gitdir::ObjectId>>,
     /// The time that the updates of `.git` have taken.
     pub(crate) git_duration: Mutex<Duration>,
+    /// The fsync of `.weir` that must end before a manifest is written.
+    pub(super) directory_sync: Mutex<Option<JoinHandle<std::io::Result<()>>>>,
     /// When the command last stopped changing the tree.
     pub(super) write_end_time: Mutex<Option<std::time::SystemTime>>,
 }
@@ -61,6 +64,7 @@ impl<'a> Session<'a> {
             has_pending_git_update: AtomicBool::new(false),
             checked_private_id: OnceLock::new(),
             git_duration: Mutex::default(),
+            directory_sync: Mutex::default(),
             write_end_time: Mutex::default(),
         }
     }

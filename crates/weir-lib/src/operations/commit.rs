@@ -16,6 +16,7 @@ use super::status::ChangeRecord;
 use super::{Access, Operation, check_message};
 use crate::context::Context;
 use crate::history::fetch::{load_merge_bases, use_tree_with_history};
+use crate::leaf::commit_marker::CommitMarker;
 use crate::leaf::{Session, TreeAccess};
 use crate::tree_state::record::{Attempt, OperationRecord};
 use crate::tree_state::repeat::{is_result_in_use, load_outcome};
@@ -178,7 +179,7 @@ impl Operation for CommitRequest {
         let is_repeatable = self.push || self.land || earlier.is_some();
         let (id, changed_file_count) = record.run_attempt(&[], session, context, |attempt| {
             // The manifest reaches a hub before it is durable here, so its time must survive a power loss.
-            record.sync_directory()?;
+            CommitMarker(session).begin_directory_sync()?;
             match commit_tree(self, &paths, attempt, session, context) {
                 Ok(commit) => Ok((commit.id, commit.changes.len())),
                 Err(error)
@@ -233,7 +234,7 @@ fn commit_tree(
         require_no_hooks(session)?;
     }
     // The commit would be a new root with none of the repository's files, and the newest head of its branch.
-    if session.get_current_id(context)?.is_none() && is_incomplete(session.tree_root)? {
+    if attempt.start_id.is_none() && is_incomplete(session.tree_root)? {
         return Err(ApiError::new(
             ErrorCode::InvalidState,
             "this working tree's first checkout has not finished",
@@ -275,7 +276,9 @@ fn select_description(
     session: &Session,
     context: &Context,
 ) -> ApiResult<(String, String)> {
-    match (session.get_tree_state(context)?.merge, &request.message) {
+    // The attempt has just followed git.
+    let tree = session.leaf.trees.open_tree(session.tree_root)?;
+    match (tree.get_last_state().merge, &request.message) {
         (Some(merge), _) => describe_resolution(request, &merge.parents, session, context),
         (None, Some(message)) => Ok((context.environment.author.clone(), message.clone())),
         (None, None) => Err(ApiError::new(ErrorCode::Usage, "a commit needs a message")

@@ -6,10 +6,21 @@ use crate::support::{Agent, Cluster, CommandExt};
 
 /// Runs weir with `arguments` as `agent`, and returns its calls that sync, link, delete or write at an offset.
 fn trace_command(cluster: &Cluster, agent: &Agent, arguments: &[&str]) -> String {
+    trace_with_options(cluster, agent, arguments, &[])
+}
+
+/// As [`trace_command`], with further `options` of strace.
+fn trace_with_options(
+    cluster: &Cluster,
+    agent: &Agent,
+    arguments: &[&str],
+    options: &[&str],
+) -> String {
     let command = agent.build_command(arguments);
     let trace_path = cluster.get_root().join("trace");
     let calls = "trace=fsync,fdatasync,pwrite64,?symlink,symlinkat,?unlink,unlinkat";
     Command::new("strace")
+        .args(options)
         .args(["-f", "-y", "-e", calls, "-o"])
         .arg(&trace_path)
         .arg(command.get_program())
@@ -53,4 +64,25 @@ fn external_tools_show_that_a_commit_syncs_its_record_before_it_stores_its_manif
     let (_, later_calls) = trace.split_once("/.weir/operation-").unwrap();
     let (preparation, _) = later_calls.split_once(".log>").unwrap();
     assert!(preparation.contains("/agent/.weir>"), "{trace}");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_manifest_waits_for_a_slow_sync_of_its_record() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon", "--no-git"]);
+    agent.write_file("file", "content");
+    let options = ["-e", "inject=fsync:delay_enter=1s:when=1"];
+    let trace = trace_with_options(&cluster, &agent, &["commit", "-m", "Add"], &options);
+    let (_, later_calls) = trace.split_once("/.weir/operation-").unwrap();
+    let (preparation, _) = later_calls.split_once(".log>").unwrap();
+    let is_record_sync = |line: &&str| line.contains("/agent/.weir>");
+    let first_line = preparation.lines().find(is_record_sync).expect(&trace);
+    let thread_id = first_line.split_whitespace().next();
+    let has_returned = |line: &str| {
+        line.split_whitespace().next() == thread_id
+            && line.contains("fsync")
+            && line.contains("= 0")
+    };
+    assert!(preparation.lines().any(has_returned), "{trace}");
 }
