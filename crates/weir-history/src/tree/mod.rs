@@ -59,22 +59,7 @@ impl Tree {
 
     /// Returns the file at exactly `path`.
     pub fn find_file(&self, path: &[u8]) -> Option<FileState> {
-        let (full_layer, deltas) = self.layers.split_last()?;
-        let keys = PathKeys::new(path);
-        for layer in deltas.iter().filter(|layer| layer.may_touch(&keys)) {
-            if let Some(entry) = layer.look_up_entry(path, &keys) {
-                return entry.file;
-            }
-            let index = layer.find_lower_bound(path);
-            match layer.get_entry(index) {
-                Some(entry) if entry.path.starts_with(path) && sets_descendant(layer, path) => {
-                    return None;
-                }
-                _ if sets_ancestor(layer, path, index) => return None,
-                _ => {}
-            }
-        }
-        full_layer.look_up_entry(path, &keys)?.file
+        find_file_in(&self.layers, path)
     }
 
     /// Iterates over all files, in byte order of their paths.
@@ -95,16 +80,44 @@ impl Tree {
         &self,
         directory: &[u8],
     ) -> impl Iterator<Item = (&[u8], FileState)> + use<'_> {
-        let prefix = [directory, b"/"].concat();
-        let keys = PathKeys::new(directory);
-        let has_entries = self.layers.iter().any(|layer| {
-            (layer.header().baseline.is_none() || layer.may_touch(&keys))
-                && iterate_below(layer, &prefix).next().is_some()
-        });
-        Overlay::new(if has_entries { &self.layers } else { &[] }, &prefix)
-            .take_while(move |entry| entry.path.starts_with(&prefix))
-            .filter_map(|entry| Some((entry.path, entry.file?)))
+        iterate_directory_in(&self.layers, directory)
     }
+}
+
+/// As [`Tree::find_file`], in the chain `layers`.
+fn find_file_in(layers: &[Layer], path: &[u8]) -> Option<FileState> {
+    let (full_layer, deltas) = layers.split_last()?;
+    let keys = PathKeys::new(path);
+    for layer in deltas.iter().filter(|layer| layer.may_touch(&keys)) {
+        if let Some(entry) = layer.look_up_entry(path, &keys) {
+            return entry.file;
+        }
+        let index = layer.find_lower_bound(path);
+        match layer.get_entry(index) {
+            Some(entry) if entry.path.starts_with(path) && sets_descendant(layer, path) => {
+                return None;
+            }
+            _ if sets_ancestor(layer, path, index) => return None,
+            _ => {}
+        }
+    }
+    full_layer.look_up_entry(path, &keys)?.file
+}
+
+/// As [`Tree::iterate_directory`], in the chain `layers`.
+fn iterate_directory_in<'a>(
+    layers: &'a [Layer],
+    directory: &[u8],
+) -> impl Iterator<Item = (&'a [u8], FileState)> + use<'a> {
+    let prefix = [directory, b"/"].concat();
+    let keys = PathKeys::new(directory);
+    let has_entries = layers.iter().any(|layer| {
+        (layer.header().baseline.is_none() || layer.may_touch(&keys))
+            && iterate_below(layer, &prefix).next().is_some()
+    });
+    Overlay::new(if has_entries { layers } else { &[] }, &prefix)
+        .take_while(move |entry| entry.path.starts_with(&prefix))
+        .filter_map(|entry| Some((entry.path, entry.file?)))
 }
 
 /// Returns whether the entries of `layer` can change the file or the directory at `path`.
