@@ -26,6 +26,15 @@ const MAX_GROWTH_FACTOR: u64 = 2;
 /// For tasks with older fork points, a rebuild keeps the latest replaced blobs, up to the tree's size divided by this.
 const REPLACED_SHARE_DIVISOR: u64 = 4;
 
+/// A rebuild leaves a pack with most of the blobs to keep in place, unless over one part in this many of it is others.
+const UNUSED_SHARE_DIVISOR: u64 = 8;
+
+/// The packs to replace with one that has `kept_ids`.
+struct Rebuild {
+    old_packs: Vec<Arc<Pack>>,
+    kept_ids: HashSet<ObjectId>,
+}
+
 /// Keeps the shared packs current. One thread calls [`Self::follow_tip`] about once a second.
 pub struct PackFollower {
     shared: Arc<SharedPacks>,
@@ -141,8 +150,8 @@ impl PackFollower {
                     (pack.byte_count / SMALLEST_CLASS_BYTES).checked_ilog(MERGE_FACTOR as u64);
                 classes.entry(class).or_default().push(pack.clone());
             }
-            if let Some(kept_ids) = self.plan_rebuild(&packs, tip)? {
-                self.replace_packs(&packs, Some(&kept_ids))?;
+            if let Some(rebuild) = self.plan_rebuild(&packs, tip)? {
+                self.replace_packs(&rebuild.old_packs, Some(&rebuild.kept_ids))?;
             } else if let Some(packs) = classes.values().find(|packs| packs.len() >= MERGE_FACTOR) {
                 self.replace_packs(packs, None)?;
             } else {
@@ -151,12 +160,8 @@ impl PackFollower {
         }
     }
 
-    /// Returns the blobs to keep, if `packs` have too many others.
-    fn plan_rebuild(
-        &mut self,
-        packs: &[Arc<Pack>],
-        tip: Option<Id>,
-    ) -> Result<Option<HashSet<ObjectId>>> {
+    /// Returns a rebuild, if `packs` have too many blobs beside those to keep.
+    fn plan_rebuild(&mut self, packs: &[Arc<Pack>], tip: Option<Id>) -> Result<Option<Rebuild>> {
         let total_bytes: u64 = packs.iter().map(|pack| pack.byte_count).sum();
         if tip.is_none()
             || packs.len() < 2
@@ -215,7 +220,32 @@ impl PackFollower {
         } else {
             total_bytes + total_bytes / 16
         });
-        Ok(is_due.then_some(kept_ids))
+        if !is_due {
+            return Ok(None);
+        }
+        // Checkouts of old commits add many blobs while `main` changes few. Each tree would prune its link to a new base.
+        let mut old_packs = packs.to_vec();
+        let may_stay = |pack: &&Arc<Pack>| pack.byte_count * 2 >= kept_bytes;
+        // With fewer packs, the rebuild might leave as many and be repeated.
+        for pack in packs.iter().filter(may_stay).filter(|_| packs.len() > 2) {
+            let mut entries = pack.list_entries()?;
+            entries.retain(|entry| kept_ids.contains(&entry.id));
+            let ranges = entries.iter().map(|entry| &entry.range);
+            let used_bytes: u64 = ranges
+                .map(|range| range.end.saturating_sub(range.start))
+                .sum();
+            if used_bytes >= pack.byte_count - pack.byte_count / UNUSED_SHARE_DIVISOR {
+                for entry in entries {
+                    kept_ids.remove(&entry.id);
+                }
+                old_packs.retain(|other| other.path != pack.path);
+                break;
+            }
+        }
+        Ok(Some(Rebuild {
+            old_packs,
+            kept_ids,
+        }))
     }
 
     /// Replaces `old_packs` with one pack of their `kept_ids`, or of all their objects.

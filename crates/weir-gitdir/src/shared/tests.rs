@@ -162,6 +162,28 @@ fn packs_stay_bounded_while_landings_replace_every_file_as_often_as_in_a_day() {
 }
 
 #[test]
+fn rebuild_after_checkouts_of_other_commits_leaves_the_pack_of_the_tip_in_place() {
+    let mut fixture = Fixture::new();
+    let mut follower = fixture.create_follower();
+    let base_path = fixture.shared.read_state().unwrap().packs[0].path.clone();
+    let base_bytes = fixture.measure_directory_bytes();
+    for _ in 0..8 {
+        let tip = fixture.tip;
+        let contents = fixture.land_changes(FILE_COUNT / 2);
+        let (shared, history) = (&fixture.shared, &fixture.history);
+        shared.add_contents(history, contents, || Ok(())).unwrap();
+        fixture.tip = tip;
+        let contents = fixture.land_changes(10);
+        let (shared, history) = (&fixture.shared, &fixture.history);
+        shared.add_contents(history, contents, || Ok(())).unwrap();
+        follower.follow_tip(fixture.tip, Instant::now()).unwrap();
+        assert!(Pack::exists(&base_path).unwrap());
+        assert!(fixture.measure_directory_bytes() < base_bytes * 9 / 4);
+        fixture.check_stored_contents();
+    }
+}
+
+#[test]
 fn only_a_merge_reports_its_packs_as_contained_in_the_present_ones() {
     let mut fixture = Fixture::new();
     let mut follower = fixture.create_follower();
