@@ -147,6 +147,10 @@ impl Benchmark<'_> {
         }
         self.compare_searches("first search")?;
         self.compare_searches("second search")?;
+        for _ in 0..round_count {
+            self.evict_mounted_files()?;
+            self.compare_searches("search after an eviction from the mount's cache")?;
+        }
         for commit in &commits[round_count..] {
             self.check_out("searcher's", commit)?;
             self.compare_searches("search after a checkout")?;
@@ -274,6 +278,16 @@ impl Benchmark<'_> {
         );
         lines.sort();
         Ok(lines)
+    }
+
+    /// Drops the mounted tree's pages without telling its server, as the kernel does when memory is short.
+    fn evict_mounted_files(&self) -> Result<()> {
+        let root = self.directory.join(KINDS[1].0);
+        for path in run_script(&root, "rg --files", Path::new("sh"))?.lines() {
+            let file = fs::File::open(root.join(path))?;
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        Ok(())
     }
 
     fn compare_searches(&mut self, step: &str) -> Result<()> {
