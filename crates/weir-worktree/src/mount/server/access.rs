@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::MutexGuard;
 use rustix::io::Errno;
@@ -25,6 +26,8 @@ pub(super) struct Users {
     pub mappable_count: u32,
     /// When the last edit began, by [`read_monotonic_time`].
     last_write_start_time: u64,
+    /// Exists during [`run_as_only_user`], which sets it at its end.
+    exclusive_use: Option<Arc<OnceLock<()>>>,
 }
 
 impl Users {
@@ -60,6 +63,7 @@ pub(super) fn begin_access(
     id: NodeId,
     access: Access,
 ) -> io::Result<()> {
+    wait_for_exclusive_use(state, id)?;
     let node = state.table.get(id)?;
     // An unedited file was at the path when the reader resolved it.
     let is_edited = node.content.get_backing_id().is_some();
@@ -76,6 +80,34 @@ pub(super) fn begin_access(
         state.searches.record_edit(requester);
     }
     Ok(())
+}
+
+/// Runs `job` with `state` unlocked, if the caller is the only user of the node `id`. [`begin_access`] waits meanwhile.
+pub(super) fn run_as_only_user<T>(
+    state: &mut MutexGuard<'_, State>,
+    id: NodeId,
+    job: impl FnOnce() -> T,
+) -> Option<T> {
+    let users = &mut state.table.get_mut(id).ok()?.users;
+    if users.count != 1 {
+        return None;
+    }
+    let end = Arc::clone(users.exclusive_use.insert(Arc::default()));
+    let result = MutexGuard::unlocked(state, job);
+    if let Ok(node) = state.table.get_mut(id) {
+        node.users.exclusive_use = None;
+    }
+    end.get_or_init(|| ());
+    Some(result)
+}
+
+fn wait_for_exclusive_use(state: &mut MutexGuard<'_, State>, id: NodeId) -> io::Result<()> {
+    loop {
+        let Some(end) = state.table.get(id)?.users.exclusive_use.clone() else {
+            return Ok(());
+        };
+        MutexGuard::unlocked(state, || end.wait());
+    }
 }
 
 fn check_is_by_descriptor(

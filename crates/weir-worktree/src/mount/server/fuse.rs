@@ -426,6 +426,10 @@ impl Filesystem for RequestHandler {
         if id.0 == FILE_NODE {
             return read_served_file(handle, offset, length, reply);
         }
+        if handle == SEARCH_HANDLE && offset == 0 {
+            let mut state = self.shared.volume.state.lock();
+            state.searches.record_miss(Requester(request.pid()));
+        }
         self.run_job(request, move |shared, requester| {
             reply_with_data(
                 reply,

@@ -7,11 +7,11 @@ use std::io;
 
 use fuser::{INodeNo, OpenAccMode};
 use parking_lot::MutexGuard;
-use weir_format::Kind;
+use weir_format::{Id, Kind};
 
 use super::Shared;
-use super::access::{Access, begin_access, end_access};
-use super::nodes::{Content, Node, NodeId};
+use super::access::{Access, begin_access, end_access, run_as_only_user};
+use super::nodes::{Content, NodeId};
 use super::requester::Requester;
 use super::searches::list_next_blobs;
 use super::state::State;
@@ -27,14 +27,21 @@ pub(super) fn open_node(
     let mut state = shared.volume.state.lock();
     if mode == OpenAccMode::O_RDONLY {
         begin_access(&mut state, requester, id, Access::Read)?;
-        let is_search = matches!(state.table.get(id)?.content, Content::Stored(..))
-            && state.searches.record_read(requester);
-        if is_search {
-            decode_objects(shared, &mut state, requester, id);
+        let is_stored = matches!(state.table.get(id)?.content, Content::Stored(..));
+        let is_search = is_stored && state.searches.record_read(requester);
+        let is_evicted = is_search && state.searches.take_refill(requester);
+        let was_cached = std::mem::replace(&mut state.table.get_mut(id)?.is_cached, true);
+        if (is_evicted || !was_cached)
+            && let Err(AbsentObject(blob_id)) = fill_page_cache(shared, &mut state, requester, id)
+            && is_search
+        {
+            let next_ids = list_next_blobs(&state.table, id).unwrap_or_default();
+            let ids = [vec![blob_id], next_ids].concat();
+            // If this fails, the read reports its own error.
+            let decode = || shared.volume.store.decode_blobs(requester, &ids);
+            let _ = MutexGuard::unlocked(&mut state, decode);
+            let _ = fill_page_cache(shared, &mut state, requester, id);
         }
-        let node = state.table.get_mut(id)?;
-        fill_page_cache(shared, id, node);
-        node.is_cached = true;
         return Ok(is_search);
     }
     begin_access(&mut state, requester, id, Access::Write)?;
@@ -53,50 +60,40 @@ pub(super) fn open_node(
     Ok(false)
 }
 
-/// Returns the length of the stored file `node`, if one notification can put it into the page cache.
-fn find_uncached_length(node: &Node) -> Option<u64> {
-    let is_blob =
-        matches!(node.content, Content::Stored(file, _) if file.content.kind == Kind::Blob);
-    (node.size)
-        .filter(|size| is_blob && !node.is_cached && (1..=MAX_SMALL_BLOB_BYTES).contains(size))
-}
+/// A blob that the leaf has not decoded.
+struct AbsentObject(Id);
 
-/// Stores the object of the small, uncached file `node` in the kernel's page cache, which saves the `read` request.
+/// Stores the object of the file `id` in the kernel's page cache, which saves the `read` request. It does nothing
+/// unless the file is small and unedited, and the caller is its only user.
 ///
-/// The state must be locked. No process can then have a mapping or lock a page for a request, so the notification
-/// overwrites no edit and waits for no request.
-fn fill_page_cache(shared: &Shared, id: NodeId, node: &Node) {
-    if node.users.count == 1
-        && let (Content::Stored(file, _), Some(size)) = (node.content, find_uncached_length(node))
-        && let Some(objects) = shared.volume.store.get_objects()
-        && let Some(bytes) = objects.read_object(file.content.id, size, 0, usize::MAX)
-    {
-        // After a failure the kernel sends a `read`.
-        let _ = shared.notifier.wait().store(INodeNo(id), 0, &bytes);
-    }
-}
-
-/// If the object of the uncached file `id` is absent, has it decoded with those of the next files.
-fn decode_objects(
+/// No process can then have a mapping or lock a page for a request, so the notification overwrites no edit and waits
+/// for no request.
+fn fill_page_cache(
     shared: &Shared,
     state: &mut MutexGuard<'_, State>,
-    requester: Requester,
+    _requester: Requester,
     id: NodeId,
-) {
-    let store = &shared.volume.store;
+) -> Result<(), AbsentObject> {
     let node = state.table.get(id).ok();
-    let content = node.and_then(|node| find_uncached_length(&node).map(|_| node.content));
-    let (Some(Content::Stored(file, _)), Some(objects)) = (content, store.get_objects()) else {
-        return;
+    let Some((Content::Stored(file, _), Some(size @ 1..=MAX_SMALL_BLOB_BYTES))) =
+        node.map(|node| (node.content, node.size))
+    else {
+        return Ok(());
     };
-    MutexGuard::unlocked(state, || {
-        if objects.find_length(file.content.id).is_none() {
-            let next_ids = list_next_blobs(&shared.volume.state.lock().table, id);
-            let ids = [vec![file.content.id], next_ids.unwrap_or_default()].concat();
-            // If this fails, the read reports its own error.
-            let _ = store.decode_blobs(requester, &ids);
-        }
-    });
+    let objects = shared.volume.store.get_objects();
+    let Some(objects) = objects.filter(|_| file.content.kind == Kind::Blob) else {
+        return Ok(());
+    };
+    let fill = || {
+        let bytes = objects.read_object(file.content.id, size, 0, usize::MAX);
+        let bytes = bytes.ok_or(AbsentObject(file.content.id))?;
+        #[cfg(test)]
+        crate::tests::mounted::delayed_replies::delay_fill(_requester.0);
+        // After a failure the kernel sends a `read`.
+        let _ = shared.notifier.wait().store(INodeNo(id), 0, &bytes);
+        Ok(())
+    };
+    run_as_only_user(state, id, fill).unwrap_or(Ok(()))
 }
 
 /// Adds `difference` to the node's count of descriptions that can be mapped. A file shows its holes only without any.

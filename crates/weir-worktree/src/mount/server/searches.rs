@@ -16,11 +16,16 @@ pub(crate) const MIN_SEARCH_OPEN_COUNT: u32 = 64;
 const MIN_THROTTLED_OPEN_COUNT: u32 = 1024;
 const MAX_SEARCH_PAUSE: Duration = Duration::from_secs(if cfg!(test) { 60 } else { 1 });
 const MAX_FILES_PER_BATCH: usize = 64;
+/// The kernel evicts files in the order in which they were read, and does not report it. So after a `read` request,
+/// this many of a search's next files are taken to be evicted too.
+const REFILLS_PER_MISS: u32 = 32;
 
 /// One thread's run of such opens, with the monotonic times of the first and the last.
 #[derive(Clone, Copy)]
 pub(super) struct Search {
     open_count: u32,
+    /// What remains of [`REFILLS_PER_MISS`].
+    refill_count: u32,
     pub start_time: u64,
     last_time: u64,
 }
@@ -41,6 +46,7 @@ impl Searches {
         let now = read_monotonic_time();
         let new_search = Search {
             open_count: 0,
+            refill_count: 0,
             start_time: now,
             last_time: now,
         };
@@ -62,6 +68,20 @@ impl Searches {
             return Some(*search);
         }
         None
+    }
+
+    /// Notes that the page cache lacked the start of a file that the search of `requester` has opened.
+    pub(super) fn record_miss(&mut self, requester: Requester) {
+        if let Some(search) = self.0.get_mut(&requester.0) {
+            search.refill_count = REFILLS_PER_MISS;
+        }
+    }
+
+    /// Returns whether the next file of the search of `requester` is likely to be evicted.
+    pub(super) fn take_refill(&mut self, requester: Requester) -> bool {
+        let search = self.0.get_mut(&requester.0);
+        let search = search.filter(|search| search.refill_count > 0);
+        search.map(|search| search.refill_count -= 1).is_some()
     }
 
     pub(super) fn record_edit(&mut self, requester: Requester) {

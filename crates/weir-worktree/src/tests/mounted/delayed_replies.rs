@@ -49,6 +49,13 @@ pub(crate) fn delay_edit(thread_id: u32) {
     apply_delay(&EDIT_DELAYS, thread_id, Duration::from_secs(60));
 }
 
+static FILL_DELAYS: Mutex<Vec<ReplyDelay>> = Mutex::new(Vec::new());
+
+/// The server calls this before it stores an object in the page cache for an `open` by `thread_id`.
+pub(crate) fn delay_fill(thread_id: u32) {
+    apply_delay(&FILL_DELAYS, thread_id, MAX_REPLY_DELAY);
+}
+
 fn apply_delay(delays: &Mutex<Vec<ReplyDelay>>, thread_id: u32, max_delay: Duration) {
     let delay = delays
         .lock()
@@ -260,6 +267,42 @@ fn late_edit_by_path_reaches_the_new_file_while_the_replaced_one_is_open() {
                 (expected_mode, expected_text.into())
             );
             assert_eq!(std::io::read_to_string(reader).unwrap(), "old");
+        }
+    });
+}
+
+#[test]
+fn edit_during_a_fill_of_the_page_cache_is_not_overwritten() {
+    type Edit = fn(&Path);
+    let edits: [(Edit, &str); 2] = [
+        (|path| fs::write(path, "new").unwrap(), "new"),
+        (|path| truncate_path(path, 1), "o"),
+    ];
+    run_mounted(|| {
+        for (edit, expected) in edits {
+            let fixture = Fixture::with_files(false, &[("first", "old"), ("second", "old")]);
+            // This read creates the object.
+            assert_eq!(fs::read(fixture.get_path("first")).unwrap(), b"old");
+            let path = fixture.get_path("second");
+            let ((start_sender, start_receiver), (end_sender, end_receiver)) =
+                (channel(), channel());
+            let reader = std::thread::scope(|scope| {
+                let thread = scope.spawn(|| {
+                    FILL_DELAYS.lock().push(ReplyDelay {
+                        thread_id: rustix::thread::gettid().as_raw_pid() as u32,
+                        start_sender,
+                        end_receiver,
+                    });
+                    fs::File::open(&path).unwrap()
+                });
+                start_receiver
+                    .recv_timeout(Duration::from_secs(60))
+                    .unwrap();
+                edit(&path);
+                drop(end_sender);
+                thread.join().unwrap()
+            });
+            assert_eq!(std::io::read_to_string(reader).unwrap(), expected);
         }
     });
 }

@@ -17,6 +17,16 @@ fn unmap_file(mapping: MmapMut) {
     mapping.flush().unwrap();
 }
 
+fn is_first_page_cached(file: &File) -> bool {
+    // SAFETY: nothing truncates the file.
+    let mapping = unsafe { Mmap::map(file) }.unwrap();
+    let mut residency = 0;
+    // SAFETY: the range has one page, for which `residency` has room.
+    let status = unsafe { libc::mincore(mapping.as_ptr() as _, 1, &mut residency) };
+    assert_eq!(status, 0);
+    residency & 1 == 1
+}
+
 #[test]
 fn no_edit_changes_another_file_with_the_same_content() {
     run_mounted(|| {
@@ -51,19 +61,37 @@ fn open_fills_the_page_cache_from_the_object_unless_the_file_is_in_use() {
         let fixture = Fixture::with_files(false, &paths.map(|path| (path, "old")));
         // This read creates the object.
         assert_eq!(fs::read(fixture.get_path("first")).unwrap(), b"old");
-        // SAFETY: nothing truncates the file.
-        let mapping =
-            unsafe { Mmap::map(&File::open(fixture.get_path("second")).unwrap()) }.unwrap();
-        let mut residency = 0;
-        // SAFETY: the mapping has one page, for which `residency` has room.
-        let status = unsafe { libc::mincore(mapping.as_ptr() as _, mapping.len(), &mut residency) };
-        assert_eq!((status, residency & 1), (0, 1));
-        assert_eq!(&*mapping, b"old");
+        let file = File::open(fixture.get_path("second")).unwrap();
+        assert!(is_first_page_cached(&file));
+        assert_eq!(std::io::read_to_string(file).unwrap(), "old");
 
         let mut mapping = map_file(&fixture, "mapped");
         mapping.copy_from_slice(b"new");
         assert_eq!(fs::read(fixture.get_path("mapped")).unwrap(), b"new");
         unmap_file(mapping);
+    });
+}
+
+#[test]
+fn search_of_evicted_files_needs_few_read_requests() {
+    run_mounted(|| {
+        let paths = Vec::from_iter((0..400).map(|index| format!("d/{index}")));
+        let files = Vec::from_iter(paths.iter().map(|path| (&**path, &**path)));
+        let fixture = Fixture::with_files(false, &files);
+        // Returns how many files were not cached after their `open`.
+        let search_and_evict = || {
+            let is_missed = |path: &&String| {
+                let file = File::open(fixture.get_path(path)).unwrap();
+                let is_cached = is_first_page_cached(&file);
+                assert_eq!(std::io::read_to_string(&file).unwrap(), **path);
+                rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+                !is_cached
+            };
+            paths.iter().filter(is_missed).count()
+        };
+        search_and_evict();
+        let miss_count = search_and_evict();
+        assert!(miss_count < paths.len() / 4, "miss_count = {miss_count}");
     });
 }
 
