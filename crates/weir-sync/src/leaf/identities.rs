@@ -377,6 +377,23 @@ impl Identities {
             for identity in Vec::from_iter(idle_entries.map(|(&identity, _)| identity)) {
                 self.disconnect(replica, identity);
             }
+            if let Some(name) = leaf_hubs.get_settled_name(replica) {
+                self.gather_at_hub(replica, name);
+            }
+        }
+    }
+
+    /// Reconnects the idle identities that use another hub than `name`, which keeps their spread as even as the leaves'.
+    fn gather_at_hub(&mut self, replica: &mut Replica, name: &str) {
+        let scattered_entries = self.entries.iter().filter(|(identity, entry)| {
+            let current_name = entry.hubs.as_ref().and_then(HubLinks::get_current_name);
+            !self.active.contains(identity) && current_name.is_some_and(|other| other != name)
+        });
+        for identity in Vec::from_iter(scattered_entries.map(|(&identity, _)| identity)) {
+            self.disconnect(replica, identity);
+            let entry = self.entries.get_mut(&identity).expect("it was just found");
+            entry.is_connection_due = true;
+            self.active.insert(identity);
         }
     }
 
@@ -397,7 +414,7 @@ impl Identities {
             || branches.has_hub_requests(identity);
         if !has_work {
             if let Some(hubs) = &mut entry.hubs {
-                hubs.cancel_delayed_search();
+                hubs.cancel_search(replica);
             }
             match entry.hubs.as_ref().map(HubLinks::get_connections) {
                 Some([Some(id), _]) => set_awaited(replica, id, false),
@@ -415,7 +432,9 @@ impl Identities {
             let mut options = self.options.clone();
             let leaf_hub = leaf_hubs.get_current_name();
             options.preferred_hub = leaf_hub.map(str::to_owned).or(options.preferred_hub);
-            HubLinks::new(replica, &options)
+            let mut hubs = HubLinks::new(replica, &options);
+            hubs.is_identity = true;
+            hubs
         });
         hubs.copy_membership(replica, leaf_hubs);
         let [connection, _] = hubs.get_connections();

@@ -8,6 +8,8 @@ use crate::{Capabilities, ConnectionId, Message};
 
 /// For how long a hub counts as busy after its driver, or its message, has said so.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
+/// For how long a leaf that has found two hubs busy assumes that all are.
+const CLUSTER_BUSY_DURATION: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub(crate) fn record_backlog(&mut self) {
@@ -37,6 +39,16 @@ impl Replica {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.busy_end_time = self.now + BUSY_DURATION;
         }
+    }
+
+    /// Notes that the leaf has dialed another hub than its busy one, and found that busy too.
+    pub(crate) fn record_busy_cluster(&mut self) {
+        self.cluster_busy_end_time = self.now + CLUSTER_BUSY_DURATION;
+    }
+
+    /// Whether the hub on the connection `id` is busy, and no other is likely to answer sooner.
+    pub(crate) fn is_dial_futile(&self, id: ConnectionId) -> bool {
+        self.now < self.cluster_busy_end_time && self.is_hub_busy(id)
     }
 
     /// Whether the hub on the connection `id` has just said that it is busy.

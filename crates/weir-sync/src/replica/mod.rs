@@ -114,6 +114,8 @@ pub(crate) struct Replica {
     lag: Lag,
     /// Until when this hub counts as busy.
     busy_end_time: Time,
+    /// On a leaf, until when all hubs count as busy.
+    cluster_busy_end_time: Time,
     pub storage: storage::Storage,
     /// Sends staged batches to peers.
     pub mesh: publisher::Publisher,
@@ -165,6 +167,7 @@ impl Replica {
 
             lag: Lag::None,
             busy_end_time: Time::ZERO,
+            cluster_busy_end_time: Time::ZERO,
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),
             storage: storage::Storage::new(writer, now + tuning.scrub_interval),

@@ -494,3 +494,25 @@ fn an_identity_connects_its_bulk_lane_for_a_large_push() {
     assert_eq!(leaf.push(identities[0]), Ok(()));
     assert_eq!(leaf.cluster.network.get_node(LEAF).dial_count, 2 + 30 + 1);
 }
+
+#[test]
+fn identities_return_to_the_hub_of_their_leaf_after_its_restart() {
+    let mut leaf = SharedLeaf::start(Tuning::default());
+    let identities = ["first", "second", "third"].map(|name| leaf.add_identity(name));
+    let push_from_all = |leaf: &mut SharedLeaf| {
+        for identity in identities {
+            leaf.commit(identity, "task", &[]);
+            leaf.push(identity).unwrap();
+        }
+    };
+    push_from_all(&mut leaf);
+    leaf.cluster.network.kill("hub-a");
+    push_from_all(&mut leaf);
+    leaf.cluster.start_hub("hub-a");
+    for _ in 0..6 {
+        leaf.cluster.run_for(seconds(30.0));
+        push_from_all(&mut leaf);
+    }
+    let client_counts = HUBS.map(|hub| leaf.cluster.get_status(hub).client_count);
+    assert_eq!(client_counts, [4, 0, 0]);
+}

@@ -1,7 +1,9 @@
 //! What hubs and leaves do when the hubs have more work than CPU.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use weir_format::Id;
-use weir_sync::{ErrorCode, Input, JobClass, Request, Response, Scope, Tuning};
+use weir_sync::{ErrorCode, Input, JobClass, NodeState, Request, Response, Scope, Tuning};
 
 use crate::support::*;
 
@@ -204,4 +206,132 @@ fn a_leaf_leaves_a_paused_hub_at_once_although_all_were_busy() {
     cluster.push("leaf");
     let duration = cluster.network.now - start_time;
     assert!(duration < seconds(0.35), "{duration:?}");
+}
+
+/// What shared leaves did beside hubs that stall.
+#[derive(Debug)]
+struct StallOutcome {
+    push_count: usize,
+    /// Apart from each identity's first connection.
+    dial_count: usize,
+    /// The pushes that took over 100 ms.
+    slow_push_count: usize,
+}
+
+/// Runs leaves of 30 identities for five minutes. A third of the hubs stall for up to 0.8 s every few seconds, as on
+/// hosts that withhold CPU time, and each hub is busy half of the time.
+fn run_beside_stalling_hubs(seed: u64) -> StallOutcome {
+    const HUB_COUNT: usize = 6;
+    const STEPS_PER_SECOND: usize = 50;
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut cluster = Cluster::start(HUB_COUNT as u8);
+    let hubs = Vec::from_iter(cluster.hubs.iter().map(|hub| hub.name.clone()));
+    let leaves = Vec::from_iter((0..HUB_COUNT).map(|index| format!("leaf-{index}")));
+    let mut agents = Vec::new();
+    let begin_push = |cluster: &mut Cluster, leaf: &str, identity| {
+        let blob = make_blob(cluster.network.allocate_number(), 100);
+        let records = cluster.get_store(leaf).verify_records(&[blob]).unwrap();
+        let requests = [Request::Write { records }, Request::WaitUntilAcknowledged];
+        requests.map(|request| {
+            let request = Box::new(request);
+            cluster.begin_request(leaf, Request::AsIdentity { identity, request })
+        })[1]
+    };
+    for (leaf, hub) in leaves.iter().zip(&hubs) {
+        cluster.start_leaf_with(leaf, hub, |options| options.scope = Some(Scope::default()));
+        cluster.wait_for_state(leaf, NodeState::Serving);
+        for _ in 0..30 {
+            let token = WRITE_TOKEN.to_owned();
+            let response = cluster.request(leaf, Request::AddIdentity { token });
+            let Ok(Response::Identity(identity)) = response else {
+                panic!("the request ended with {response:?}");
+            };
+            let request_id = begin_push(&mut cluster, leaf, identity);
+            cluster.wait_for_reply(leaf, request_id).unwrap();
+            agents.push((leaf, identity));
+        }
+    }
+    let count_dials = |cluster: &Cluster| -> usize {
+        (leaves.iter())
+            .map(|leaf| cluster.network.nodes[leaf].dial_count)
+            .sum()
+    };
+    let initial_dial_count = count_dials(&cluster);
+    let (mut pending, mut push_count, mut slow_push_count) = (Vec::new(), 0, 0);
+    let mut stall_end_steps = [0; HUB_COUNT];
+    for step in 0..300 * STEPS_PER_SECOND {
+        for (index, hub) in hubs.iter().enumerate() {
+            if index % 3 == 0 && random.random_ratio(1, 4 * STEPS_PER_SECOND as u32) {
+                stall_end_steps[index] = step + random.random_range(5..40);
+            }
+            let node = cluster.network.get_node(hub);
+            node.is_paused = step < stall_end_steps[index];
+            node.flush_time = seconds(if random.random_ratio(1, 10) {
+                0.04
+            } else {
+                0.005
+            });
+            if !node.is_paused && random.random_ratio(2, 3 * STEPS_PER_SECOND as u32) {
+                cluster.network.give_input(hub, Input::Busy);
+            }
+        }
+        if random.random_ratio(5, STEPS_PER_SECOND as u32) {
+            let (leaf, identity) = agents[random.random_range(0..agents.len())];
+            pending.push((leaf, begin_push(&mut cluster, leaf, identity), step));
+            push_count += 1;
+        }
+        cluster.run_for(seconds(1.0 / STEPS_PER_SECOND as f64));
+        pending.retain(|&(leaf, request_id, start_step)| {
+            let reply = cluster.network.get_node(leaf).replies.remove(&request_id);
+            slow_push_count += usize::from(reply.is_none() && step == start_step + 4);
+            reply.map(Result::unwrap).is_none()
+        });
+    }
+    StallOutcome {
+        push_count,
+        dial_count: count_dials(&cluster) - initial_dial_count,
+        slow_push_count,
+    }
+}
+
+#[test]
+fn identities_make_few_connections_beside_hubs_that_stall() {
+    let outcome = run_beside_stalling_hubs(0);
+    assert!(outcome.dial_count < outcome.push_count / 8, "{outcome:?}");
+    assert!(
+        outcome.slow_push_count < outcome.push_count / 100,
+        "{outcome:?}"
+    );
+}
+
+/// Returns how many hubs get a fetch that none of them answers within 20 s.
+fn count_hubs_with_slow_fetch(busy_hubs: &[&str]) -> usize {
+    let (mut cluster, ids) = start_with_chain();
+    let hubs = ["hub-a", "hub-b", "hub-c"];
+    for hub in hubs {
+        let node = cluster.network.get_node(hub);
+        node.hung_job_class = Some(JobClass::Transfer);
+        node.job_classes.clear();
+    }
+    for step in 0..40 {
+        for hub in busy_hubs {
+            cluster.network.give_input(hub, Input::Busy);
+            for connection in cluster.network.list_connections(hub, LEAVES[0]) {
+                (cluster.network).give_input(hub, Input::Delayed { connection });
+            }
+        }
+        if step == 0 {
+            cluster.begin_request(LEAVES[0], Request::WaitUntilVisible { id: ids[200] });
+        }
+        cluster.run_for(seconds(0.5));
+    }
+    let has_job = |hub: &&str| !cluster.network.nodes[*hub].job_classes.is_empty();
+    hubs.into_iter().filter(has_job).count()
+}
+
+#[test]
+fn a_slow_fetch_is_repeated_on_other_hubs_unless_those_are_as_busy() {
+    assert_eq!(count_hubs_with_slow_fetch(&["hub-a", "hub-b", "hub-c"]), 1);
+    assert!(count_hubs_with_slow_fetch(&["hub-a"]) > 1);
+    assert!(count_hubs_with_slow_fetch(&["hub-b", "hub-c"]) > 1);
 }

@@ -21,6 +21,8 @@ const SUCCESSOR_PROBE_COUNTS: (usize, usize) = (3, 20);
 const SUSPICIOUS_DELAY: Duration = Duration::from_millis(150);
 /// A leader does not reach a hub that leaves a probe unanswered for this long.
 const CUT_OFF_DELAY: Duration = Duration::from_millis(450);
+/// The silence of a hub after which a successor's report shows it: [`SUSPICIOUS_DELAY`], and the wait for its next probe.
+const REPORTED_SILENCE: Duration = Duration::from_millis(250);
 /// A successor reaches a hub that has answered every probe within this time.
 const REACHED_DELAY: Duration = Duration::from_millis(350);
 /// A leader whose round trip to a majority of the voters is below this stays.
@@ -245,9 +247,14 @@ impl LinkMonitor {
                 + compute_backoff(duration, self.recent_transfer_count, TRANSFER_LIFETIME / 2)
         };
         let may_transfer_for_speed = is_slow && (tenure.was_fast || has_led_for(MIN_SLOW_TENURE));
-        let is_far_better = |successor: &str, quality: &LinkQuality| {
+        let is_far_better = |successor: &str, report_time: Time, quality: &LinkQuality| {
+            // An earlier report says nothing about a hub that has stalled since, for every other hub too.
+            let is_cut_off = |link: &Link| {
+                link.is_cut_off(now)
+                    && now - link.get_silence(now) + REPORTED_SILENCE <= report_time
+            };
             let others = self.links.iter().filter(|(name, _)| *name != successor);
-            let reached_count = others.filter(|(_, link)| !link.is_cut_off(now)).count() as u64;
+            let reached_count = others.filter(|(_, link)| !is_cut_off(link)).count() as u64;
             if quality.reached_count > reached_count {
                 quality.round_trip < SLOW_ROUND_TRIP + round_trip * SPEEDUP_FACTOR
             } else {
@@ -260,7 +267,7 @@ impl LinkMonitor {
             Vec::from_iter(tenure.reports.iter().filter(|(name, (time, quality))| {
                 now < *time + REPORT_LIFETIME
                     && has_led_for(MIN_TENURE)
-                    && is_far_better(name, quality)
+                    && is_far_better(name, *time, quality)
             }));
         successors.sort_by_key(|(_, (_, quality))| {
             (std::cmp::Reverse(quality.reached_count), quality.round_trip)

@@ -37,11 +37,17 @@ const MAX_DIAL_DELAY: Duration = Duration::from_millis(700);
 /// The first and the greatest interval between attempts to return to the first hub.
 const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(2500);
 const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a request of an identity waits for an avoided hub that it still hears. Most have their answer by then.
+const MIN_IDENTITY_FOLLOWING_DELAY: Duration = Duration::from_millis(50);
+/// How long the leaf's own connection stays at a hub before the identities follow it there.
+const SETTLING_TIME: Duration = Duration::from_secs(120);
 
 /// The leaf's connections to hubs.
 pub(super) struct HubLinks {
     membership: Membership,
     is_offline: bool,
+    /// Whether these are the links of an identity, which does not return to its first hub by itself.
+    pub(super) is_identity: bool,
     preferred_hub: Option<String>,
     /// The hubs in the order in which they are tried. The leaf returns to the first, which keeps the spread even.
     order: Vec<HubAddress>,
@@ -134,6 +140,7 @@ impl HubLinks {
         let mut links = Self {
             membership: load_membership(&replica.store, &options.hubs),
             is_offline: options.hubs.is_empty(),
+            is_identity: false,
             preferred_hub: options.preferred_hub.clone(),
             order: Vec::new(),
             next_index: 0,
@@ -295,6 +302,7 @@ impl HubLinks {
                 // The next dial is charged, so the search backs off instead of trying every hub.
                 candidate.close(replica);
                 if is_suspect {
+                    replica.record_busy_cluster();
                     (self.search, self.next_dial_time) =
                         (Search::Delayed(replica.now), replica.now);
                 }
@@ -328,7 +336,10 @@ impl HubLinks {
             for candidate in self.candidates.extract_if(.., is_needless) {
                 candidate.close(replica);
             }
-            if now >= self.next_return_time && replica.dial_budget.has_dial(now) {
+            if !self.is_identity
+                && now >= self.next_return_time
+                && replica.dial_budget.has_dial(now)
+            {
                 let interval =
                     compute_backoff(MIN_RETURN_INTERVAL, self.return_count, MAX_RETURN_INTERVAL);
                 self.next_return_time =
@@ -362,11 +373,9 @@ impl HubLinks {
     fn is_move_futile(&self, replica: &Replica, suspicion: &Suspicion, candidate: &Link) -> bool {
         let is_busy =
             |link: &Link| (link.get_small_connection()).is_some_and(|id| replica.is_hub_busy(id));
-        let may_be_load =
-            !suspicion.is_silent && !suspicion.is_unhealthy && !suspicion.lacks_majority;
         is_busy(candidate)
             && (suspicion.describe().is_none()
-                || (may_be_load && self.current.as_ref().is_some_and(is_busy)))
+                || (suspicion.may_be_load() && self.current.as_ref().is_some_and(is_busy)))
     }
 
     /// Returns whether the search for another hub than the suspect one may run, and charges it.
@@ -378,8 +387,17 @@ impl HubLinks {
             Search::Delayed(time) => time,
         };
         let duration = replica.get_age(suspicion_time);
-        let should_follow = suspicion.is_avoided
-            && (suspicion.is_silent || duration >= replica.failure_backoff.get_following_delay());
+        let mut following_delay = replica.failure_backoff.get_following_delay();
+        if self.is_identity {
+            following_delay = following_delay.max(MIN_IDENTITY_FOLLOWING_DELAY);
+        }
+        let should_follow =
+            suspicion.is_avoided && (suspicion.is_silent || duration >= following_delay);
+        let connection = self.get_fetch_connection();
+        if suspicion.may_be_load() && connection.is_some_and(|id| replica.is_dial_futile(id)) {
+            self.search = Search::Delayed(suspicion_time);
+            return false;
+        }
         let has_left = |name| should_follow || replica.dial_budget.has_left(now, name);
         if self.get_current_name().is_none_or(has_left) {
             // Replacing a closed connection and following another identity are free.
@@ -396,10 +414,18 @@ impl HubLinks {
     }
 
     /// Makes the next suspicion wait for its whole delay. Call it when nothing waits for the hub any longer.
-    pub(super) fn cancel_delayed_search(&mut self) {
-        if matches!(self.search, Search::Delayed(_)) {
-            self.search = Search::Inactive;
+    pub(super) fn cancel_search(&mut self, replica: &mut Replica) {
+        self.search = Search::Inactive;
+        for candidate in self.candidates.drain(..) {
+            candidate.close(replica);
         }
+    }
+
+    /// Returns the current hub, if the leaf has used it for [`SETTLING_TIME`].
+    pub(super) fn get_settled_name(&self, replica: &Replica) -> Option<&str> {
+        let link = self.current.as_ref()?;
+        let is_settled = replica.get_age(link.start_time) >= SETTLING_TIME && !link.may_be_stale();
+        is_settled.then_some(&link.hub.name)
     }
 
     /// Connects the bulk lane of the current hub, unless it has a connection.

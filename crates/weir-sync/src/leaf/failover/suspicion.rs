@@ -46,6 +46,11 @@ impl Suspicion {
         (self.is_silent || self.is_unhealthy) && !self.is_avoided
     }
 
+    /// Whether a shortage of CPU on a working hub explains it.
+    pub(super) fn may_be_load(&self) -> bool {
+        !self.is_silent && !self.is_unhealthy && !self.lacks_majority
+    }
+
     pub(super) fn is_slowness(&self) -> bool {
         self.lacks_majority || self.is_stalled || self.is_overdue || self.is_hedge_due
     }

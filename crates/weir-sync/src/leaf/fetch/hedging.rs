@@ -131,7 +131,17 @@ impl Hedging {
             MIN_BACKGROUND_TIMEOUT
         };
         let timeout = (self.latency * LATENCY_FACTOR).clamp(min_timeout, MAX_TIMEOUT);
-        let is_slow = self.check_timeout(replica, sources, timeout, progress.is_in_flight);
+        let source = sources[Lane::Small];
+        if let State::Round(round) = &self.state
+            && source.is_some_and(|id| replica.is_hub_busy(id))
+            && round.dialed.iter().any(|&id| replica.is_hub_busy(id))
+        {
+            replica.record_busy_cluster();
+        }
+        // Another busy hub would only repeat the work.
+        let is_futile = source.is_some_and(|id| replica.is_dial_futile(id));
+        let is_slow =
+            self.check_timeout(replica, sources, timeout, progress.is_in_flight) && !is_futile;
         let max_miss_count = if is_urgent {
             MAX_AWAITED_MISS_COUNT
         } else {
@@ -176,6 +186,12 @@ impl Hedging {
                     round.source = None;
                     replica.wake_at(replica.now);
                     return true;
+                }
+                None if is_futile && progress.miss_count == 0 => {
+                    self.end_round(replica.now);
+                    // Only a new handshake tells whether a hub is still busy.
+                    self.close_time = replica.now;
+                    return false;
                 }
                 Some(_) if !is_slow && progress.miss_count == 0 => return false,
                 _ => {}
