@@ -13,7 +13,7 @@ use gix_object::{CommitRefIter, Kind};
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_PATH_BYTES;
 use weir_format::path::iterate_ancestors;
-use weir_format::{FileState, Id};
+use weir_format::{FileState, Id, Manifest};
 use weir_history::{
     Change, History, SHA1_ID_LENGTH, Submodules, convert_submodule_id, find_submodules,
 };
@@ -175,6 +175,8 @@ pub(crate) struct TreeBuilder {
     unwritten_ids: Vec<ObjectId>,
     /// The manifest that `root_id` stands for, unless it has been edited since.
     pub manifest_id: Option<Id>,
+    /// A manifest that `history` may lack.
+    pub unstored_manifest: Option<Manifest>,
     pub root_id: ObjectId,
     /// The root trees that have been written, by manifest.
     written_ids: HashMap<Id, ObjectId>,
@@ -196,6 +198,7 @@ impl TreeBuilder {
             new_trees: HashMap::default(),
             unwritten_ids: Vec::new(),
             manifest_id: None,
+            unstored_manifest: None,
             root_id: HASH_KIND.empty_tree(),
             written_ids: HashMap::default(),
             aliased_submodule_ids: BTreeSet::new(),
@@ -325,7 +328,10 @@ impl TreeBuilder {
     }
 
     fn list_submodules(&self, id: Option<Id>) -> Result<Submodules> {
-        let manifest = id.map(|id| self.history.read_manifest(id)).transpose()?;
+        let manifest = match &self.unstored_manifest {
+            Some(manifest) if Some(manifest.id()) == id => Some(manifest.clone()),
+            _ => id.map(|id| self.history.read_manifest(id)).transpose()?,
+        };
         Ok(manifest
             .and_then(|manifest| find_submodules(manifest.header()))
             .unwrap_or_default())

@@ -41,7 +41,7 @@ pub struct TreeContext<'a> {
     pub warnings: Option<&'a (dyn Fn(Warning) + Sync)>,
     /// Receives what the update of the tree's `.git` needs to know of the files.
     pub written_files: Option<&'a Mutex<weir_gitdir::WrittenFiles>>,
-    /// Receives a move to a visible manifest before its files are written, so that the update of `.git` can start.
+    /// Receives a move before its files are written, so that the update of `.git` can start.
     pub announce_move: Option<&'a (dyn Fn(weir_gitdir::TreeMove) + Sync)>,
     /// Receives the duration of each stage.
     pub timings: Option<&'a StageTimings>,

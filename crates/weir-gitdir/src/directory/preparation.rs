@@ -4,7 +4,7 @@
 use std::sync::{Arc, OnceLock, mpsc};
 
 use foldhash::HashSet;
-use weir_format::Id;
+use weir_format::{Id, Manifest};
 use weir_history::{Change, History};
 
 use super::GitDirectory;
@@ -18,12 +18,16 @@ use crate::record::{RECORD_VERSION, Record};
 use crate::tree::TreeBuilder;
 use crate::{Result, SharedPacks, StatReader};
 
-/// A change of the checked-out manifest, which a command is about to make. It may still fail.
+/// A change of the checked-out manifest or the start of a pending merge, which a command is about to make. It may still fail.
 pub struct TreeMove {
     /// The checked-out manifest.
     pub old_id: Option<Id>,
-    /// A visible manifest.
+    /// A visible manifest, or `unstored_manifest`.
     pub new_id: Id,
+    /// The manifest of `new_id`, if the command has stored only its content so far.
+    pub unstored_manifest: Option<Manifest>,
+    /// The other parents of the pending merge.
+    pub merged_ids: Vec<Id>,
     /// Their difference, if the command has computed it.
     pub changes: Option<Arc<[Change]>>,
 }
@@ -100,7 +104,7 @@ impl GitDirectory {
                     .and_then(|builder| {
                         let list = tree_move.list_changes_from(builder.manifest_id, history)?;
                         let changes = changes.get_or_init(|| list).clone();
-                        self.prepare_trees(builder, tree_move.new_id, changes, old_index)
+                        self.prepare_trees(builder, tree_move, changes, old_index)
                     })
                     .ok();
                 Ok(PreparedUpdate { index, trees })
@@ -133,13 +137,20 @@ impl GitDirectory {
     fn prepare_trees(
         &self,
         mut builder: TreeBuilder,
-        new_id: Id,
+        tree_move: TreeMove,
         changes: Arc<[Change]>,
         old_index: Option<&Index>,
     ) -> Result<PreparedTrees> {
-        builder.apply_changes(Some(new_id), &changes)?;
+        builder.unstored_manifest = tree_move.unstored_manifest;
+        builder.apply_changes(Some(tree_move.new_id), &changes)?;
+        for &id in &tree_move.merged_ids {
+            builder.write_manifest_tree(Some(id))?;
+        }
+        builder.write_manifest_tree(Some(tree_move.new_id))?;
         let mut index_diff = None;
-        if let Some(index) = old_index.filter(|_| !builder.root_id.is_empty_tree()) {
+        // The index of a pending merge does not equal that tree.
+        let has_tree_index = tree_move.merged_ids.is_empty() && !builder.root_id.is_empty_tree();
+        if let Some(index) = old_index.filter(|_| has_tree_index) {
             let diff = IndexDiff::compute(index, builder.root_id, &HashSet::default(), |id| {
                 builder.read_tree(id)
             })?;

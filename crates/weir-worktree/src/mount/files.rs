@@ -142,6 +142,8 @@ impl TreeKind for MountedFiles {
             announce_move(weir_gitdir::TreeMove {
                 old_id: None,
                 new_id: id,
+                unstored_manifest: None,
+                merged_ids: Vec::new(),
                 changes: None,
             });
         }

@@ -188,12 +188,14 @@ pub(crate) fn apply_update(
 
     if let Some(announce_move) = context.announce_move
         && let Some(new_id) = update.state.id
-        && update.state.id != tree.state().id
-        && update.new_manifest.is_none()
+        && let merged_ids = list_new_merge_parents(tree, &update)
+        && (update.state.id != tree.state().id || !merged_ids.is_empty())
     {
         announce_move(weir_gitdir::TreeMove {
             old_id: tree.state().id,
             new_id,
+            unstored_manifest: update.new_manifest.cloned(),
+            merged_ids,
             changes: Some(update.changes[..].into()),
         });
     }
@@ -245,6 +247,13 @@ pub(crate) fn apply_update(
     }
     Arc::clone(&tree.kind).execute_update(tree, plain_context, planned)?;
     Ok(plan.count_changed_files())
+}
+
+/// Returns the parents, other than the checked-out manifest, of the pending merge that `update` begins.
+fn list_new_merge_parents(tree: &OpenTree, update: &Update<'_>) -> Vec<Id> {
+    let merge = (update.state.merge.as_ref()).filter(|_| tree.state().merge.is_none());
+    let parents = merge.into_iter().flat_map(|merge| &merge.parents).copied();
+    parents.filter(|&id| Some(id) != update.state.id).collect()
 }
 
 /// Carries out the steps of an update from the third on, for plain files.
