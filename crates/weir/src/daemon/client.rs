@@ -279,7 +279,11 @@ impl DaemonClient {
         };
         let result = self.send_request::<IgnoredAny>(&request, &[]);
         self.connection = None;
-        result.map(drop)
+        match result {
+            // A stopping daemon of 0.6.0 exits without a reply if it reads another client's request.
+            Err(error) if error.code == ErrorCode::Unavailable => Ok(()),
+            result => result.map(drop),
+        }
     }
 
     fn send_request<T: DeserializeOwned>(

@@ -102,7 +102,7 @@ pub(crate) fn run_daemon(
             StopCause::Requested => {
                 drop(listener);
                 server.pipe_listener = None;
-                let _ = fs::remove_file(&socket_path);
+                ownership.delete_socket(&socket_path);
                 let _ = fs::remove_file(&pid_path);
                 if !server.close_leaf(&handler) {
                     // The lock must outlast every thread that writes, so only the end of the

@@ -1,7 +1,11 @@
 //! The daemon's life cycle, and what its clients see when it fails.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
 use std::process::{Child, ExitStatus, Stdio};
+
+use serde_json::json;
 
 use crate::support::{
     Agent, Cluster, CommandExt, Signal, build_command, get_string, is_process_running, send_signal,
@@ -197,4 +201,23 @@ fn kill_first_child(mut parent: Child) -> ExitStatus {
             .is_some()
     });
     parent.wait().unwrap()
+}
+
+#[test]
+fn request_that_a_stopping_daemon_reads_does_not_end_the_running_ones() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &[]);
+    let pid = agent.get_daemon_pid().unwrap();
+    let mut stream = UnixStream::connect(agent.directory.join(".weir/daemon.sock")).unwrap();
+    let parameters = json!({ "id": UNKNOWN_ID });
+    let wait = json!({ "operation": "wait", "tree": agent.directory, "parameters": parameters });
+    // The daemon reads the second request once the stop has interrupted the first.
+    let requests = format!("{wait}\n{}\n", json!({ "operation": "daemon_status" }));
+    stream.write_all(requests.as_bytes()).unwrap();
+    let first_reply = BufReader::new(&stream).lines().next().unwrap().unwrap();
+    assert!(first_reply.contains("heartbeat"), "{first_reply}");
+    agent.run_json(&["daemon", "stop"]);
+    wait_until("the daemon has exited", || !is_process_running(pid));
+    let log = agent.read_file(".weir/daemon.log");
+    assert!(!log.contains("deleted, moved or replaced"), "{log}");
 }

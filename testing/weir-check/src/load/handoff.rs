@@ -1,5 +1,6 @@
 //! An agent that hands each task to another leaf and then lands it, and that is timed. It tolerates no failure.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
@@ -15,6 +16,9 @@ const TIMEOUT_SECONDS: u64 = 30;
 const PAUSE_MILLISECONDS: u64 = 50;
 /// What a daemon of the previous release tells a command of that release which has waited for 100 ms when the daemon is replaced.
 const INTERRUPTION_MESSAGE: &str = "the daemon is stopping";
+/// A stopping daemon of 0.6.0 that reads one more request logs this and exits, and its running commands fail with [`EXIT_MESSAGE`].
+const EARLY_EXIT_LOG_MESSAGE: &str = "the leaf was deleted, moved or replaced";
+const EXIT_MESSAGE: &str = "the daemon exited while it was running the command";
 
 /// What the tasks of one or more agents took.
 #[derive(Default)]
@@ -22,8 +26,10 @@ pub(crate) struct TaskTimes {
     /// From the start of `commit --push` until the other leaf's `checkout` has returned.
     pub handoffs: Vec<Duration>,
     pub landings: Vec<Duration>,
-    /// The commands that were repeated after [`INTERRUPTION_MESSAGE`].
+    /// The commands that were repeated after the replacement of a daemon.
     pub interrupted_command_count: u64,
+    /// The leaves on which a command has failed with [`EXIT_MESSAGE`].
+    exited_nodes: HashSet<String>,
 }
 
 pub(crate) struct HandoffAgent<'a> {
@@ -101,15 +107,23 @@ impl HandoffAgent<'_> {
 
     fn run_command(&mut self, cli: &Cli, arguments: &[&str]) -> Result<Value> {
         let mut response = cli.run_command(TIMEOUT_SECONDS, arguments);
-        if response
-            .as_ref()
-            .is_err_and(|failure| failure.message.contains(INTERRUPTION_MESSAGE))
-        {
+        if response.as_ref().is_err_and(|failure| {
+            failure.message.contains(INTERRUPTION_MESSAGE)
+                || (failure.message.contains(EXIT_MESSAGE)
+                    && has_previous_daemon_exited_early(cli)
+                    && self.times.exited_nodes.insert(cli.node.clone()))
+        }) {
             self.times.interrupted_command_count += 1;
             response = cli.run_command(TIMEOUT_SECONDS, arguments);
         }
         response.map_err(|failure| anyhow!("{}: {arguments:?} failed: {failure:?}", cli.node))
     }
+}
+
+/// Only a leaf's first daemon, which the checker has started, writes the log beside the trees.
+fn has_previous_daemon_exited_early(cli: &Cli) -> bool {
+    let log_path = cli.directory.with_file_name(format!("{}.log", cli.node));
+    std::fs::read_to_string(log_path).is_ok_and(|log| log.contains(EARLY_EXIT_LOG_MESSAGE))
 }
 
 fn read_field<T: serde::de::DeserializeOwned>(document: &Value, field: &str) -> Result<T> {
