@@ -1,7 +1,9 @@
 //! The hub processes of a run on one machine.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::TcpStream;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -34,18 +36,24 @@ pub(super) struct LocalCluster {
     pub cli: Cli,
     pub hubs: Vec<LocalHub>,
     created_hub_count: u64,
+    port_reservations: Vec<UnixListener>,
     /// The link from each of the first hubs to each other one, with their indexes.
     proxies: Vec<([usize; 2], Proxy)>,
 }
 
-/// Finds a free loopback port below the ephemeral range, where no outgoing connection takes it meanwhile.
-fn find_address() -> Result<String> {
-    let listener = (0..1000)
-        .find_map(|_| TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok());
-    Ok(listener
-        .context("no free loopback port")?
-        .local_addr()?
-        .to_string())
+/// Finds a free loopback port below the ephemeral range, where no outgoing connection takes it meanwhile. While the returned
+/// listener is open, no other cluster takes it from a stopped hub either, since `weir cluster up` binds the same name.
+fn reserve_port() -> Result<(u16, UnixListener)> {
+    let try_reserve = |port: u16| {
+        let name = SocketAddr::from_abstract_name(format!("weir-port-{port}")).ok()?;
+        let reservation = UnixListener::bind_addr(&name).ok()?;
+        // Unlike a listener, this leaves no socket in a child process that another thread is starting.
+        let is_free = TcpStream::connect(("127.0.0.1", port)).is_err();
+        is_free.then_some((port, reservation))
+    };
+    (0..1000)
+        .find_map(|_| try_reserve(rand::random_range(10_000..32_000)))
+        .context("no free loopback port")
 }
 
 /// Starts a proxy for `hub`, an entry of a configuration's `hubs`, and gives that entry the proxy's address.
@@ -63,6 +71,7 @@ impl LocalCluster {
             cli,
             hubs: Vec::new(),
             created_hub_count: 0,
+            port_reservations: Vec::new(),
             proxies: Vec::new(),
         };
         let addresses = (0..hub_count)
@@ -130,7 +139,9 @@ impl LocalCluster {
             process: None,
             binary: self.cli.binary.clone(),
         });
-        Ok(format!("{name}={}", find_address()?))
+        let (port, reservation) = reserve_port()?;
+        self.port_reservations.push(reservation);
+        Ok(format!("{name}=127.0.0.1:{port}"))
     }
 
     /// Starts a hub, unless it runs.
@@ -299,4 +310,16 @@ impl LocalCluster {
 pub(super) fn run_cluster_command(cli: &Cli, arguments: &[&str]) -> Result<()> {
     cli.run_with_retries(&[&["cluster"], arguments, &["--directory", "."]].concat())
         .map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn port_of_a_hub_is_reserved_against_other_clusters() {
+        let (port, _reservation) = reserve_port().unwrap();
+        let name = SocketAddr::from_abstract_name(format!("weir-port-{port}")).unwrap();
+        assert!(UnixListener::bind_addr(&name).is_err());
+    }
 }
