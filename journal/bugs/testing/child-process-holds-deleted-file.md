@@ -7,3 +7,5 @@
 **Fix.** The test truncates the file. Its assertions are unchanged.
 
 **Test.** Beside four threads that start processes, it failed 7 of 40 times before, and 0 of 40 after.
+
+**The same mistake elsewhere.** All end-to-end tests were run with a preloaded library that keeps each closed descriptor of the test process open for 60 ms. Six failed, because a hook that they had just written could not start (`ETXTBSY`). Another process now writes such files (`write_executable`), and the six pass with the library.

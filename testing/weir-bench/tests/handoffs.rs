@@ -2,7 +2,6 @@
 //! `weir-bench`, which `cargo test` builds for the whole workspace.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -37,8 +36,13 @@ impl Benchmark {
     /// Replaces `program` with `script`, in which the real one is first on the `PATH` again.
     fn plant_wrapper(&self, program: &str, script: &str) {
         let path = self.get_path("bin").join(program);
-        fs::write(&path, format!("#!/bin/sh\nPATH=${{PATH#*:}}\n{script}\n")).unwrap();
-        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+        // A child of another test could inherit a descriptor of this process, and make the start fail with `ETXTBSY`.
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", r#"printf %s "$1" > "$0" && chmod 755 "$0""#])
+            .arg(path);
+        command.arg(format!("#!/bin/sh\nPATH=${{PATH#*:}}\n{script}\n"));
+        assert!(command.status().unwrap().success());
     }
 
     fn build_command(&self, arguments: &[&str]) -> Command {

@@ -7,11 +7,9 @@ mod outdated_leaves;
 mod sha256;
 mod unlanded_imports;
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use crate::support::{Cluster, CommandExt, run_git};
+use crate::support::{Cluster, CommandExt, run_git, write_executable};
 
 /// Imports `stream` into a new git repository, and returns the id of `main`.
 fn create_repository(directory: &Path, stream: &[u8]) -> String {
@@ -134,8 +132,7 @@ fn killed_git_process_is_retryable() {
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("agent", &["--no-daemon"]);
     let mock_path = cluster.get_root().join("git");
-    fs::write(&mock_path, "#!/bin/sh\nkill -KILL $$\n").unwrap();
-    fs::set_permissions(&mock_path, fs::Permissions::from_mode(0o755)).unwrap();
+    write_executable(&mock_path, "#!/bin/sh\nkill -KILL $$\n");
     for arguments in [
         ["--json", "git", "import", ".."],
         ["--json", "git", "export", "../exported"],

@@ -3,13 +3,12 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::Shutdown;
-use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
+use crate::support::{Agent, Cluster, collect_field, get_string, wait_until, write_executable};
 
 /// Runs a command to its end in the daemon, but loses the daemon's last reply, the outcome. The caller sees
 /// what it would if the daemon were killed just before that.
@@ -416,8 +415,7 @@ fn retried_commit_is_recognized_although_a_hook_edited_its_message() {
     let agent = cluster.clone_agent("agent", &[]);
     commit_file(&agent, "file", "root");
     let hook_path = agent.directory.join(".git/hooks/commit-msg");
-    agent.write_file(&hook_path, "#!/bin/sh\necho \"Change-Id: $$\" >> \"$1\"\n");
-    fs::set_permissions(&hook_path, fs::Permissions::from_mode(0o755)).unwrap();
+    write_executable(&hook_path, "#!/bin/sh\necho \"Change-Id: $$\" >> \"$1\"\n");
     agent.write_file("file", "fix");
     let arguments = ["commit", "-m", "Fix", "--push"];
     cluster.stop();

@@ -1,16 +1,13 @@
 //! A `git commit` that ends while a weir command is on its way to moving the tree.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
 use super::{GitUser, land_task, start_project, start_task};
-use crate::support::{Agent, get_string, wait_until};
+use crate::support::{Agent, get_string, wait_until, write_executable};
 
 pub(super) fn write_hook(agent: &Agent, name: &str, script: &str) {
-    let path = format!(".git/hooks/{name}");
-    agent.write_file(&path, format!("#!/bin/sh\n{script}\n"));
-    let permissions = fs::Permissions::from_mode(0o755);
-    fs::set_permissions(agent.directory.join(path), permissions).unwrap();
+    let path = agent.directory.join(".git/hooks").join(name);
+    write_executable(&path, &format!("#!/bin/sh\n{script}\n"));
 }
 
 #[track_caller]

@@ -1,18 +1,17 @@
 //! git's hooks in `weir commit`.
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
-
 use super::{GitUser, list_changed_paths, start_project};
-use crate::support::{Agent, Cluster, CommandExt};
+use crate::support::{Agent, Cluster, CommandExt, write_executable};
 
 /// Pops one stash and leaves another.
 const TWO_STASH_SCRIPT: &str = "git stash -q -- library.txt; git stash pop -q
     git stash -q -- source; echo stamp >>source/main.txt; git add source";
 
 pub(super) fn write_hook(agent: &Agent, path: &str, script: &str) {
-    agent.write_file(path, format!("#!/bin/sh\n{script}\n"));
-    fs::set_permissions(agent.directory.join(path), PermissionsExt::from_mode(0o755)).unwrap();
+    write_executable(
+        &agent.directory.join(path),
+        &format!("#!/bin/sh\n{script}\n"),
+    );
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{GitUser, land_task, start_project};
-use crate::support::{Agent, Cluster, can_mount_trees, get_string, wait_until};
+use crate::support::{Agent, Cluster, can_mount_trees, get_string, wait_until, write_executable};
 
 /// A directory sorts as if its name ended in a slash, which is between `.` and `0`.
 const NAMES: [&str; 5] = ["a", "a-b", "a.b", "a0", "b"];
@@ -334,9 +334,8 @@ fn merge_that_waits_for_a_git_commit_leaves_it_on_its_branch() {
     bob.run_json(&["checkout", "--new-branch", "task"]);
     bob.write_file("library.txt", "private\n");
     // `git commit --all` holds the lock while this runs.
-    bob.write_file(".git/hooks/pre-commit", "#!/bin/sh\nsleep 2\n");
     let hook_path = bob.directory.join(".git/hooks/pre-commit");
-    fs::set_permissions(hook_path, fs::Permissions::from_mode(0o755)).unwrap();
+    write_executable(&hook_path, "#!/bin/sh\nsleep 2\n");
     std::thread::scope(|scope| {
         let git = scope.spawn(|| bob.try_git("commit --all --message private"));
         wait_until("git has the lock", || {

@@ -14,6 +14,7 @@ pub use agent::Agent;
 pub use cluster::Cluster;
 pub use process::{
     CommandExt, Outcome, build_command, is_process_in, is_process_running, run_git, send_signal,
+    write_executable,
 };
 pub use rustix::process::Signal;
 pub use terminal::run_on_terminal;

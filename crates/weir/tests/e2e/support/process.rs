@@ -35,6 +35,21 @@ pub fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> String {
     command.run_with_input(input).expect_success()
 }
 
+/// Writes an executable file and its parent directories. A descriptor of this process could be inherited by a child of
+/// another test, and make the file's start fail with `ETXTBSY`, so another process writes it.
+#[track_caller]
+pub fn write_executable(path: &Path, content: &str) {
+    let mut command = Command::new("sh");
+    command.args([
+        "-c",
+        r#"mkdir -p "${0%/*}" && cat > "$0" && chmod 755 "$0""#,
+    ]);
+    command
+        .arg(path)
+        .run_with_input(content.as_bytes())
+        .expect_success();
+}
+
 /// Runs a command to its end.
 pub trait CommandExt {
     /// Runs the command with an empty stdin.

@@ -1,7 +1,6 @@
 //! Command lines, daemons, mount servers and git servers of two releases on one leaf.
 
 use std::io::{BufRead, BufReader, Read};
-use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use serde_json::json;
@@ -10,7 +9,7 @@ use super::{CURRENT_VERSION, PREVIOUS_VERSION, PreviousRelease};
 use crate::support::socket::SocketClient;
 use crate::support::{
     Agent, Cluster, CommandExt, can_mount_trees, get_string, is_process_running, report_skip,
-    run_git, wait_until,
+    run_git, wait_until, write_executable,
 };
 
 fn get_daemon_version(agent: &Agent) -> String {
@@ -204,8 +203,7 @@ fn an_older_mount_server_keeps_open_files_and_edits_and_the_next_mount_replaces_
     // The previous release has made `.git` a symlink.
     let path = leaf.directory.join("lint");
     std::fs::rename(leaf.directory.join("uncommitted"), &path).unwrap();
-    std::fs::write(&path, "#!/bin/sh\nexit 1").unwrap();
-    std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    write_executable(&path, "#!/bin/sh\nexit 1");
     leaf.run_json(&["status"]);
     crate::working_tree::mount_points::assert_git_directory_is_plain(&leaf);
 }
@@ -320,10 +318,8 @@ fn previous_command_line_runs_its_hook_and_commits_through_the_current_daemon() 
     };
     let cluster = Cluster::start(2);
     let agent = cluster.clone_agent("alice", &[]);
-    let hook_path = ".git/hooks/pre-commit";
-    agent.write_file(hook_path, "#!/bin/sh\n! grep -q PASSWORD settings.txt\n");
-    let permissions = PermissionsExt::from_mode(0o755);
-    std::fs::set_permissions(agent.directory.join(hook_path), permissions).unwrap();
+    let hook_path = agent.directory.join(".git/hooks/pre-commit");
+    write_executable(&hook_path, "#!/bin/sh\n! grep -q PASSWORD settings.txt\n");
     agent.write_file("settings.txt", "PASSWORD=sample");
     let command = agent.build_command(&["--json", "commit", "-m", "Edit"]);
     let outcome = previous.convert_command(&command).run();

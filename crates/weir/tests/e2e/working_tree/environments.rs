@@ -236,12 +236,11 @@ fn hook_runs_in_a_sandbox_with_a_read_only_git_directory() {
     let (_cluster, agent) = create_leaf(&[("file", "base")]);
     agent.run_json(&["daemon", "start"]);
     agent.write_file("file", "edited");
-    agent.write_file(
-        ".git/hooks/pre-commit",
+    crate::support::write_executable(
+        &agent.directory.join(".git/hooks/pre-commit"),
         "#!/bin/sh\ngit diff --cached | grep edited\n",
     );
-    let script = "chmod +x .git/hooks/pre-commit
-        mount --bind -o ro .git .git
+    let script = "mount --bind -o ro .git .git
         $WEIR commit -m Edit";
     run_script(&agent, &MOUNT_NAMESPACE, script).expect_success();
 }

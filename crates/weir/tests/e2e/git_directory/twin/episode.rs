@@ -1,7 +1,6 @@
 //! Runs each step in the weir tree and in the twin, and compares them.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
 use super::actions::{Action, FORMATTING_SCRIPT, Step};
 use super::repository::{Twin, read_files};
@@ -138,8 +137,7 @@ impl Episode {
             Action::Land => self.commit().and_then(|()| self.land())?,
             Action::InstallHook(script) => {
                 let path = self.tree.directory.join(".git/hooks/pre-commit");
-                fs::write(&path, format!("#!/bin/sh\n{script}\n")).unwrap();
-                fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+                crate::support::write_executable(&path, &format!("#!/bin/sh\n{script}\n"));
                 self.hook_script = Some(script);
             }
             Action::Git(template) => self.run_git_command(template, choice)?,
