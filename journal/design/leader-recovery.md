@@ -27,5 +27,9 @@ Only closing jobs write, so no head is numbered twice. The pass waits until the 
 | With a fork that is 150,000 landings old | 4.0 to 4.5 | 0.01 |
 | With 1.6 million open heads | 2.3 and 2.9 | 0.01 |
 
-A job starts every 0.1 s, so the pass takes about 200 s for the 4 million open heads of the aged repository, by calculation. A head of a stack that the last leader left open stays open for up to that long, where it took 7 s.
+**The first pace was too high.** We had calculated 200 s for the 4 million open heads of the aged repository. With 12,000 agents, the pass was still running ten minutes after the election, in 11% of the leader's samples.
+Heads are in the order of their branches, so each costs random reads in two tables. While tasks land, a job now inspects 256 heads instead of 2,048, and one starts every 0.1 s.
+
+By calculation that pass takes 26 minutes. So another precedes it, which inspects only the heads from the hour before the tip, and skips 16,000 others in a job. Their times are in their keys.
+A recent head of a stack that the last leader left open thus waits 25 s for the old heads of that repository, and 0.4 s for each 1,000 recent ones. An older one can wait for the whole second pass. Neither pass has been timed at that size.
 Each new leader starts the pass again, and so does each newly protected branch. A source that is no head, since it has a child, is still missed behind 1,024 closed ones; its closing manifest matters only once all its children are abandoned.

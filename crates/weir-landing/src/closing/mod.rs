@@ -189,9 +189,10 @@ impl Closer {
             return;
         };
         let (context, branches) = (self.context.clone(), branches.clone());
+        let is_busy = !self.landed_sources.is_empty();
         host.run_job(Job::new(move || {
             let mut next_recovery = recovery.clone();
-            let result = next_recovery.search_page(&Search::new(&context, &branches));
+            let result = next_recovery.search_page(&Search::new(&context, &branches), is_busy);
             if result.is_ok() {
                 recovery = next_recovery;
             }

@@ -13,6 +13,12 @@ use crate::DEFAULT_BRANCH;
 
 /// The most open heads that one job inspects.
 const HEAD_PAGE_SIZE: usize = 2048;
+/// The same while tasks are landing. On a large store, each head costs several random reads of the index.
+const BUSY_HEAD_PAGE_SIZE: usize = 256;
+/// How many heads can be listed in the time that one takes to inspect.
+const LISTED_HEADS_PER_INSPECTION: usize = 64;
+/// A first pass inspects only the heads that are at most this much older than the tips.
+const RECENT_HEAD_AGE_MICROSECONDS: i64 = 3600 * 1_000_000;
 
 /// What remains to be searched.
 #[derive(Clone, Default)]
@@ -32,6 +38,8 @@ struct HeadScan {
     branch: Option<String>,
     tips: BTreeMap<String, Id>,
     last_head_id: Option<Id>,
+    /// Whether it skips old heads, which a later pass inspects.
+    is_recent_only: bool,
 }
 
 /// The input that one job gives to the next closing job.
@@ -61,18 +69,24 @@ impl Recovery {
             }
             self.branches.insert(branch.clone());
             self.earlier_sources.push(EarlierSources::new(tip));
-            let create_scan = |own_branch| HeadScan {
+            let create_scan = |own_branch, is_recent_only| HeadScan {
                 branch: own_branch,
                 tips: BTreeMap::from([(branch.clone(), tip)]),
                 last_head_id: None,
+                is_recent_only,
             };
             self.head_scans
-                .push_front(create_scan(Some(branch.clone())));
-            match self.head_scans.back_mut() {
-                Some(scan) if scan.branch.is_none() && scan.last_head_id.is_none() => {
-                    scan.tips.insert(branch.clone(), tip);
+                .push_front(create_scan(Some(branch.clone()), false));
+            for is_recent_only in [true, false] {
+                let unstarted_scan = self.head_scans.iter_mut().find(|scan| {
+                    scan.branch.is_none()
+                        && scan.last_head_id.is_none()
+                        && scan.is_recent_only == is_recent_only
+                });
+                match unstarted_scan {
+                    Some(scan) => drop(scan.tips.insert(branch.clone(), tip)),
+                    None => self.head_scans.push_back(create_scan(None, is_recent_only)),
                 }
-                _ => self.head_scans.push_back(create_scan(None)),
             }
         }
     }
@@ -81,8 +95,12 @@ impl Recovery {
         self.earlier_sources.is_empty() && self.head_scans.is_empty()
     }
 
-    /// Does the work of one job.
-    pub(super) fn search_page(&mut self, search: &Search) -> Result<OpenHeads, HistoryError> {
+    /// Does the work of one job, and less of it if the leader `is_busy`.
+    pub(super) fn search_page(
+        &mut self,
+        search: &Search,
+        is_busy: bool,
+    ) -> Result<OpenHeads, HistoryError> {
         let mut open_heads = OpenHeads::default();
         for earlier_sources in &mut self.earlier_sources {
             open_heads
@@ -91,7 +109,11 @@ impl Recovery {
         }
         self.earlier_sources
             .retain(|sources| !sources.is_finished());
-        let mut remaining_count = HEAD_PAGE_SIZE;
+        let mut remaining_count = if is_busy {
+            BUSY_HEAD_PAGE_SIZE
+        } else {
+            HEAD_PAGE_SIZE
+        };
         while remaining_count > 0
             && self.earlier_sources.is_empty()
             && let Some(scan) = self.head_scans.front_mut()
@@ -103,14 +125,21 @@ impl Recovery {
                 open_only: true,
             };
             let heads = search.context.store.list_heads(query, remaining_count)?;
-            for head in &heads {
+            let min_time = scan.compute_min_time(search)?;
+            let mut inspected_count = 0;
+            for head in heads
+                .iter()
+                .filter(|head| head.time_microseconds >= min_time)
+            {
                 scan.inspect_head(search, head, &mainlines, &mut open_heads)?;
+                inspected_count += 1;
             }
-            remaining_count -= heads.len();
             scan.last_head_id = heads.last().map(|head| head.id);
-            if remaining_count > 0 {
+            if heads.len() < remaining_count {
                 self.head_scans.pop_front();
             }
+            remaining_count -=
+                inspected_count.max(heads.len().div_ceil(LISTED_HEADS_PER_INSPECTION));
         }
         Ok(open_heads)
     }
@@ -121,6 +150,15 @@ impl HeadScan {
     fn find_mainlines(&self, search: &Search) -> Result<Option<Vec<Mainline>>, HistoryError> {
         let find_mainline = |&tip| search.context.store.find_mainline(tip);
         Ok((self.tips.values().map(find_mainline)).collect::<Result<_, _>>()?)
+    }
+
+    /// Returns the time of the oldest head to inspect.
+    fn compute_min_time(&self, search: &Search) -> Result<i64, HistoryError> {
+        let mut tip_time = i64::MIN;
+        for &tip in self.tips.values().filter(|_| self.is_recent_only) {
+            tip_time = tip_time.max(search.context.read_info(tip)?.time_microseconds);
+        }
+        Ok(tip_time.saturating_sub(RECENT_HEAD_AGE_MICROSECONDS))
     }
 
     fn inspect_head(

@@ -424,6 +424,55 @@ fn open_source_is_closed_however_many_later_ones_are_closed() {
     assert_eq!(fixture.list_open_heads(), [fixture.get_tip("main")]);
 }
 
+/// Returns how many jobs of a new leader precede the closing of a source that is `age_hours` older than the tip, and whose
+/// branch sorts behind 10,000 old heads.
+fn count_jobs_until_closed(age_hours: i64) -> usize {
+    const HOUR_MICROSECONDS: i64 = 3600 * 1_000_000;
+    let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
+    let source_ids = write_earlier_landings(&mut fixture, root, 1100);
+    let read_info = |fixture: &Fixture, id| fixture.store.get_manifest_info(id).unwrap().unwrap();
+    for &id in &source_ids[1..] {
+        let closing = build_closing_manifest(&read_info(&fixture, id), true).unwrap();
+        fixture.write_manifest(Vec::new(), closing);
+    }
+    let source_time = read_info(&fixture, source_ids[0]).time_microseconds;
+    let build_commit = |branch: String, parent, hours: i64| {
+        let header = ManifestHeader {
+            parents: vec![parent],
+            baseline: Some(root),
+            branch,
+            time_microseconds: source_time + hours * HOUR_MICROSECONDS,
+            ..ManifestHeader::default()
+        };
+        let manifest = Manifest::build(&header, []).unwrap();
+        (manifest.id(), manifest)
+    };
+    let (tip, manifest) = build_commit("main".to_owned(), fixture.get_tip("main"), age_hours);
+    fixture.write_manifest(Vec::new(), manifest);
+    for index in 0..10_000 {
+        fixture.write_manifest(Vec::new(), build_commit(format!("old-{index}"), root, -2).1);
+    }
+    fixture.records.get_mut("main").unwrap().state = weir_protocol::BranchState::Tip(tip);
+    fixture.host.writer.request_mainline_index("main", tip);
+    fixture.host.writer.run_jobs().unwrap();
+    fixture.elect_leader();
+    let is_closed = |_: &usize| {
+        fixture.now += std::time::Duration::from_secs(1);
+        fixture.drain();
+        !fixture.store.is_head(source_ids[0]).unwrap()
+    };
+    (1..20).find(is_closed).unwrap()
+}
+
+#[test]
+fn new_leader_closes_recent_sources_before_it_inspects_old_heads() {
+    let [recent_count, old_count] = [0, 2].map(count_jobs_until_closed);
+    assert!(
+        recent_count <= 2 && old_count >= 5,
+        "{recent_count} and {old_count} jobs"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue: a landed source with a child stays unclosed")]
 fn source_with_a_child_is_closed_however_many_later_ones_are_closed() {
