@@ -141,14 +141,13 @@ impl<'a> ReplyEncoder<'a> {
         true
     }
 
-    /// Whether the leaf is far behind the manifest whose absent `links` these are. A follower lacks as many entries
-    /// after a collapse, and a leaf of a quiet branch is as many ordinals behind.
-    fn is_jump(&self, links: &[VisibleManifest]) -> bool {
-        let entry_count: usize = links.iter().map(|link| link.manifest.entry_count()).sum();
-        entry_count >= MIN_JUMP_REQUEST_COUNT * self.tuning.min_jump_file_count
-            && (links.first().zip(self.known.find_last_ordinal())).is_some_and(
-                |(target, ordinal)| target.ordinal >= ordinal + self.tuning.min_jump_manifest_count,
-            )
+    /// Whether one of the absent `links` is much newer or older than what the leaf has, as for a stale leaf or an old
+    /// task. That alone makes no jump, since the leaf of a quiet branch is as many ordinals behind.
+    fn is_distant(&self, links: &[VisibleManifest]) -> bool {
+        self.known.find_last_ordinal().is_some_and(|ordinal| {
+            (links.iter())
+                .any(|link| link.ordinal.abs_diff(ordinal) >= self.tuning.min_jump_manifest_count)
+        })
     }
 
     /// Adds the manifest `id`, and what fits of the baselines and blobs that the known manifests lack.
@@ -160,14 +159,24 @@ impl<'a> ReplyEncoder<'a> {
                 || Some(link.ordinal) > known_ordinal
                 || link.manifest.entry_count() <= self.tuning.max_skipped_baseline_entry_count
         })?;
+        let entry_count: usize = links.iter().map(|link| link.manifest.entry_count()).sum();
+        let (is_distant, min_file_count) =
+            (self.is_distant(&links), self.tuning.min_jump_file_count);
         // Such a leaf requests its files itself, with the versions of each together, and no other could use its patches.
-        if known_ordinal.is_none() || self.is_jump(&links) {
+        if known_ordinal.is_none()
+            || is_distant && entry_count >= MIN_JUMP_REQUEST_COUNT * min_file_count
+        {
             links.iter().all(|link| self.add_manifest_record(link));
             return Ok(());
         }
         // Manifests come first: with them, the leaf can request all the rest at once.
         let chain = Vec::from_iter(links.into_iter().take_while(|link| self.add_link(link)));
-        for (id, path) in self.known.list_absent_blobs(&chain) {
+        let blobs = self.known.list_absent_blobs(&chain);
+        // It may have many of them, and no other leaf could use their deltas.
+        if is_distant && blobs.len() >= min_file_count {
+            return Ok(());
+        }
+        for (id, path) in blobs {
             if !self.add_file(Reference::blob(id), path)? {
                 break;
             }
