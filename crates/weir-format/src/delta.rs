@@ -94,7 +94,7 @@ pub fn compose_deltas<'a>(
 }
 
 /// The ranges of a root that another version of its file has too. They turn a delta on the root into one on that
-/// version, without the version's content.
+/// version, without the content of either.
 pub struct SharedRanges {
     root_length: usize,
     /// Each range of the root, with its offset in the version. Their starts and their ends ascend.
@@ -121,51 +121,38 @@ impl SharedRanges {
         })
     }
 
-    /// Returns a delta on the version that yields the same `target_length` bytes as `delta` does on the root. Calls
-    /// `read_root` only for bytes that the version lacks. Returns `None` if that fails, or if `delta` is invalid.
-    pub fn rebase_delta<'a>(
-        &self,
-        delta: &[u8],
-        target_length: usize,
-        read_root: impl Fn() -> Option<&'a [u8]>,
-    ) -> Option<Vec<u8>> {
-        let (mut rebased, mut result) = (Vec::with_capacity(delta.len() + 16), Some(()));
+    /// Returns a delta on the version that yields the same `target_length` bytes as `delta` does on the root. Returns
+    /// `None` if `delta` is invalid, or copies a byte that the version lacks.
+    pub fn rebase_delta(&self, delta: &[u8], target_length: usize) -> Option<Vec<u8>> {
+        let (mut rebased, mut is_shared) = (Vec::with_capacity(delta.len() + 16), true);
         let add_piece = |piece| match piece {
             Piece::Literal(bytes) => write_insert(&mut rebased, bytes),
             Piece::Copy { offset, length } => {
-                let range = offset..offset + length;
-                result = result.and_then(|()| self.write_range(&mut rebased, range, &read_root));
+                is_shared = is_shared && self.write_copies(&mut rebased, offset..offset + length)
             }
         };
         visit_pieces(delta, self.root_length, target_length, add_piece).ok()?;
-        result.map(|()| rebased)
+        is_shared.then_some(rebased)
     }
 
-    /// Appends the instructions that yield `range` of the root: copies from the version, and literals between them.
-    fn write_range<'a>(
-        &self,
-        delta: &mut Vec<u8>,
-        mut range: Range<usize>,
-        read_root: impl Fn() -> Option<&'a [u8]>,
-    ) -> Option<()> {
+    /// Appends the instructions that copy `range` of the root from the version. Returns false if that lacks a part.
+    fn write_copies(&self, delta: &mut Vec<u8>, mut range: Range<usize>) -> bool {
         while !range.is_empty() {
             let count = (self.ranges).partition_point(|(shared, _)| shared.start <= range.start);
-            range.start = match self.ranges[..count].last() {
-                Some((shared, version_offset)) if shared.end > range.start => {
-                    let end = range.end.min(shared.end);
-                    let offset = version_offset + range.start - shared.start;
-                    write_copy(delta, offset, end - range.start);
-                    end
-                }
-                _ => {
-                    let next = self.ranges.get(count);
-                    let end = next.map_or(range.end, |(shared, _)| range.end.min(shared.start));
-                    write_insert(delta, read_root()?.get(range.start..end)?);
-                    end
-                }
+            let Some((shared, version_offset)) =
+                (self.ranges[..count].last()).filter(|(shared, _)| shared.end > range.start)
+            else {
+                return false;
             };
+            let end = range.end.min(shared.end);
+            write_copy(
+                delta,
+                version_offset + range.start - shared.start,
+                end - range.start,
+            );
+            range.start = end;
         }
-        Some(())
+        true
     }
 }
 

@@ -244,24 +244,13 @@ fn a_rebased_delta_yields_the_same_content_from_another_version() {
             (&descendant_delta[..], descendant.len()),
         ];
         if let Some(delta) = compose_deltas(root.len(), chain) {
-            let rebased = ranges
-                .rebase_delta(&delta, descendant.len(), || None)
-                .unwrap();
+            let rebased = ranges.rebase_delta(&delta, descendant.len()).unwrap();
             let actual = apply_delta(&version, &rebased, descendant.len());
             assert_eq!(actual.as_ref(), Ok(&descendant), "round {round}");
-            assert_eq!(
-                ranges.rebase_delta(&delta, descendant.len() + 1, || None),
-                None
-            );
+            assert_eq!(ranges.rebase_delta(&delta, descendant.len() + 1), None);
             rebased_counts[0] += 1;
         }
-        let delta = encode_delta(&root, &sibling);
-        let rebased = ranges
-            .rebase_delta(&delta, sibling.len(), || Some(&root))
-            .unwrap();
-        let actual = apply_delta(&version, &rebased, sibling.len());
-        assert_eq!(actual.as_ref(), Ok(&sibling), "round {round}");
-        if let Some(rebased) = ranges.rebase_delta(&delta, sibling.len(), || None) {
+        if let Some(rebased) = ranges.rebase_delta(&encode_delta(&root, &sibling), sibling.len()) {
             let actual = apply_delta(&version, &rebased, sibling.len());
             assert_eq!(actual, Ok(sibling), "round {round}");
             rebased_counts[1] += 1;

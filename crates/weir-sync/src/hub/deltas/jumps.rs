@@ -1,9 +1,6 @@
-//! The blobs for a leaf that is far behind, or far ahead of an old task. No other leaf has its bases, so nothing that
-//! depends on them is cached, and no delta is searched for (journal/design/stale-leaves.md).
+//! The blobs for a leaf that is far behind. No other leaf has its bases, so nothing that depends on them is cached,
+//! and no content is read (journal/design/stale-leaves.md).
 
-use std::cell::OnceCell;
-
-use bytes::Bytes;
 use weir_format::delta::SharedRanges;
 use weir_format::{Encoding, Id, Record};
 use weir_store::StoreError;
@@ -21,8 +18,6 @@ struct Base {
     id: Id,
     /// The root of its chain on this hub, and what it copies from that. `None` unless it is one delta on the root.
     root: Option<(Id, SharedRanges)>,
-    /// Decoded once a version needs bytes that the blob has dropped, as an older one does.
-    root_content: OnceCell<Option<Bytes>>,
 }
 
 impl<'a> JumpEncoder<'a> {
@@ -47,15 +42,10 @@ impl<'a> JumpEncoder<'a> {
             return Ok(chain.split_off(index + 1));
         }
         if let [root, delta] = &chain[..]
-            && let base = self.load_base(base_id)?
-            && let Some((root_id, ranges)) = &base.root
+            && let Some((root_id, ranges)) = &self.load_base(base_id)?.root
             && *root_id == root.id
             && let Some(payload) =
-                ranges.rebase_delta(&delta.payload, delta.content_length as usize, || {
-                    let decode_root = || root.decode_unverified(&[]).ok();
-                    base.root_content.get_or_init(decode_root).as_deref()
-                })
-            && payload.len() <= root.payload.len() + delta.payload.len()
+                ranges.rebase_delta(&delta.payload, delta.content_length as usize)
         {
             return Ok(vec![Record {
                 encoding: Encoding::Delta { base: base_id },
@@ -79,11 +69,7 @@ impl<'a> JumpEncoder<'a> {
                     .map(|ranges| (root.id, ranges)),
                     _ => None,
                 };
-                Base {
-                    id,
-                    root,
-                    root_content: OnceCell::new(),
-                }
+                Base { id, root }
             }
         };
         Ok(self.last_base.insert(base))
