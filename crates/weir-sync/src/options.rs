@@ -103,7 +103,7 @@ pub struct Tuning {
     /// The fewest files in a request for which a hub reads no content: it derives their deltas from what it caches for
     /// clones (journal/design/stale-leaves.md).
     pub min_jump_file_count: usize,
-    /// How many of its manifests a hub must have shown since the newest that a leaf has, to take its fetch for a jump.
+    /// How many of a hub's manifests must lie between a fetched one and the newest that the leaf has, for a jump.
     pub min_jump_manifest_count: u64,
     /// The lookups in the store's index after which a query for merge bases counts as long: a few milliseconds.
     pub max_short_query_lookup_count: u64,
