@@ -195,7 +195,11 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
                 .authenticate_token(secret, get_unix_time())
         {
             self.lane = hello.lane;
-            cell.get_or_init(|| driver.scheduler().get_client(&token.name, &hello.name));
+            cell.get_or_init(|| {
+                driver
+                    .scheduler()
+                    .get_client(&token.name, &hello.name, hello.lane)
+            });
         }
     }
 

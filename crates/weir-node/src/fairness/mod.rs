@@ -1,6 +1,6 @@
 //! Shares a hub's time between its clients (journal/design/fairness.md).
 //!
-//! A client is a token and a name. Within its [`Allowance`], its work starts at once. Any further work waits for the
+//! A client is a token and a name, with an [`Allowance`] for each lane. Within that, its work starts at once. More waits for the
 //! [`SharedBudget`], which tokens get in turn, and the clients of one token in turn. So however much some clients ask
 //! for, the threads, the disk and the landing queue stay nearly idle for the others. [`JobThreads`] bounds the
 //! jobs of all clients together.
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
+use weir_format::Lane;
 use weir_sync::{ErrorCode, JobClass, SyncError};
 
 use self::allowance::Allowance;
@@ -58,8 +59,8 @@ pub(crate) struct Counters {
 }
 
 struct Clients {
-    /// By token name and client name.
-    clients: HashMap<(String, String), Arc<Client>>,
+    /// By token name, client name and lane.
+    clients: HashMap<(String, String, Lane), Arc<Client>>,
     token_queues: HashMap<String, Arc<Queue>>,
     created_count: u64,
     cleanup_time: Instant,
@@ -92,8 +93,13 @@ impl FairScheduler {
         is_backlogged
     }
 
-    /// Returns the client, which all of its connections share.
-    pub(crate) fn get_client(self: &Arc<Self>, token_name: &str, name: &str) -> Arc<Client> {
+    /// Returns the client that all of its connections in `lane` share. So its own transfers delay none of its small requests.
+    pub(crate) fn get_client(
+        self: &Arc<Self>,
+        token_name: &str,
+        name: &str,
+        lane: Lane,
+    ) -> Arc<Client> {
         let now = Instant::now();
         let Clients {
             clients,
@@ -108,11 +114,15 @@ impl FairScheduler {
             });
             token_queues.retain(|_, queue| Arc::strong_count(queue) > 1);
         }
+        let make_key = |lane| (token_name.to_owned(), name.to_owned(), lane);
+        // With one number, a client's small requests do not make the shared budget apply to its transfers.
+        let existing_number =
+            (Lane::ALL.into_iter()).find_map(|lane| Some(clients.get(&make_key(lane))?.number));
         let create_client = || {
             *created_count += 1;
             Arc::new(Client {
                 scheduler: Arc::downgrade(self),
-                number: *created_count,
+                number: existing_number.unwrap_or(*created_count),
                 description: format!("the client {name:?} of the token {token_name:?}"),
                 allowance: Mutex::new(Allowance::new(now)),
                 queue: Queue::default(),
@@ -123,7 +133,7 @@ impl FairScheduler {
             })
         };
         clients
-            .entry((token_name.to_owned(), name.to_owned()))
+            .entry(make_key(lane))
             .or_insert_with(create_client)
             .clone()
     }
@@ -304,7 +314,7 @@ mod tests {
         let admitted_names = Arc::new(Mutex::new(Vec::new()));
         let mut requests = tokio::task::JoinSet::new();
         for (token_name, name, request_count) in [("a", "a1", 4), ("a", "a2", 2), ("b", "b1", 1)] {
-            let client = scheduler.get_client(token_name, name);
+            let client = scheduler.get_client(token_name, name, Lane::Small);
             client
                 .allowance
                 .lock()
@@ -320,7 +330,7 @@ mod tests {
                 tokio::task::yield_now().await;
             }
         }
-        let light_client = scheduler.get_client("a", "light");
+        let light_client = scheduler.get_client("a", "light", Lane::Small);
         light_client.admit_request(PUSH_COST).await.unwrap();
         light_client.admit_job().await.run_job(|| ());
         assert!(admitted_names.lock().is_empty());
@@ -336,5 +346,24 @@ mod tests {
             start_time.elapsed() >= Duration::from_millis(50),
             "four cores share the time of one"
         );
+    }
+
+    #[test]
+    fn the_lanes_of_a_client_do_not_delay_each_other() {
+        let scheduler = FairScheduler::new(4, Counters::default());
+        let [small, bulk] = Lane::ALL.map(|lane| scheduler.get_client("token", "leaf", lane));
+        let next_hour = Instant::now() + Duration::from_secs(3600);
+        let is_admitted = |client: &Client| {
+            (client.try_admit_work(&scheduler, Work::Request(REQUEST_COST), false)).is_ok()
+        };
+        let record_light_client =
+            |number| (scheduler.budget.lock()).record_light_client(next_hour, number);
+        (bulk.allowance.lock()).charge_time(next_hour, Duration::from_secs(1));
+
+        record_light_client(small.number);
+        assert!(is_admitted(&bulk));
+        record_light_client(scheduler.get_client("token", "other", Lane::Small).number);
+        assert!(!is_admitted(&bulk));
+        assert!(is_admitted(&small));
     }
 }

@@ -240,7 +240,9 @@ impl HubHandle {
 
     /// Returns the share of this hub that the client `name` of the token `token_name` has.
     pub fn get_client(&self, token_name: &str, name: &str) -> Arc<crate::fairness::Client> {
-        self.driver.scheduler().get_client(token_name, name)
+        self.driver
+            .scheduler()
+            .get_client(token_name, name, weir_format::Lane::Small)
     }
 
     /// Runs `job` for a client on a blocking thread, once the limits of `class` allow it.

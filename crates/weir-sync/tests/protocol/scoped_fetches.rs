@@ -168,6 +168,27 @@ fn a_jump_gets_small_deltas_on_versions_that_the_chains_of_its_hub_have_skipped(
 }
 
 #[test]
+fn a_leaf_requests_the_files_of_a_much_older_commit_itself_unless_they_are_few() {
+    for (file_count, expected_count) in [(3, 1), (200, 201)] {
+        let tuning = Tuning {
+            min_jump_manifest_count: 4,
+            ..Tuning::default()
+        };
+        let (mut cluster, mut tree) = start_tuned_with_tree(2, 201, tuning);
+        let fork_point = tree.head;
+        let old_id = tree.push_edit(&mut cluster, "hub-b", "task", 0..file_count);
+        tree.head = fork_point;
+        for _ in 0..5 {
+            tree.push_edit(&mut cluster, "hub-b", "trunk", 200..201);
+        }
+        assert_eq!(cluster.request("scoped", Request::Pull), Ok(Response::Done));
+        let requested_count = count_requested(&cluster);
+        wait_for_manifest(&mut cluster, old_id);
+        assert_eq!(count_requested(&cluster), requested_count + expected_count);
+    }
+}
+
+#[test]
 fn damage_to_a_base_on_the_leaf_or_to_a_delta_on_the_hub_only_delays_a_commit() {
     for node in ["scoped", "hub-a"] {
         let (mut cluster, mut tree) = start_with_tree(3, 1);

@@ -155,9 +155,12 @@ impl DeltaServer {
         // Other followers join this job, and must not wait because its first requester is over its share.
         let is_joinable = key.is_some();
         let charged_id = (fetch.known.is_empty()).then_some(requester.connection);
+        let is_jump = matches!(&fetch.target, DeltaTarget::Files(files) if files.len() >= tuning.min_jump_file_count);
         // A leaf that has nothing is cloning.
         let (class, priority) = if fetch.known.is_empty() {
             (JobClass::Transfer, weir_store::Priority::Background)
+        } else if is_jump {
+            (JobClass::Transfer, weir_store::Priority::Interactive)
         } else {
             (JobClass::Fetch, weir_store::Priority::Interactive)
         };
