@@ -206,13 +206,6 @@ fn list_unlisted_contents(table: &NodeTable) -> Vec<Reference> {
 }
 
 fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
-    let read_stat = |table: &NodeTable, id: NodeId| {
-        let node = table.get(id).ok()?;
-        match node.content {
-            Content::Stored(file, attributes) => Some((file, id, node.size?, attributes)),
-            _ => None,
-        }
-    };
     let state = volume.state.lock();
     let (mut stats, mut unsized_rows) = (Vec::with_capacity(paths.len()), Vec::new());
     let mut cursor = DirectoryCursor::default();
@@ -229,20 +222,27 @@ fn read_stats(volume: &Volume, paths: &[Bytes]) -> Vec<Option<StoredStat>> {
                 cursor.resolve_prefix(prefix, |id, name| Ok::<_, Infallible>(find_child(id, name)));
             find_child(parent?, name)
         });
-        stats.push(id.and_then(|id| read_stat(&state.table, id)));
-        unsized_rows.extend(id.filter(|_| stats[index].is_none()).map(|id| (index, id)));
+        stats.push(id.and_then(|id| {
+            let node = state.table.get(id).ok()?;
+            let Content::Stored(file, attributes) = node.content else {
+                return None;
+            };
+            if node.size.is_none() {
+                unsized_rows.push((index, file, id, attributes));
+            }
+            Some((file, id, node.size?, attributes))
+        }));
     }
     drop(state);
-    let list_ids = |table: &NodeTable| {
-        let ids = unsized_rows.iter().map(|&(_, id)| id);
-        Vec::from_iter(ids.filter(|&id| table.get(id).is_ok_and(|node| node.link_count > 0)))
-    };
-    // A file that is renamed meanwhile keeps these attributes, as after an `lstat`. A damaged one has none.
-    let state = volume
-        .lock_with_sizes(Requester(0), list_ids)
-        .unwrap_or_else(|_| volume.state.lock());
-    for &(index, id) in &unsized_rows {
-        stats[index] = read_stat(&state.table, id);
+    let contents = Vec::from_iter(unsized_rows.iter().map(|(_, file, ..)| file.content));
+    // A file that changes meanwhile keeps these attributes, as after an `lstat`. If one is damaged, none has a size.
+    let sizes = volume.store.read_sizes(Requester(0), &contents);
+    let mut state = volume.state.lock();
+    for ((index, file, id, attributes), size) in
+        (unsized_rows.into_iter()).zip(sizes.unwrap_or_default())
+    {
+        state.table.record_size(id, file.content, size);
+        stats[index] = Some((file, id, size, attributes));
     }
     stats
 }

@@ -7,7 +7,7 @@ use std::ops::Deref;
 use foldhash::HashMap;
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
-use weir_format::FileState;
+use weir_format::{FileState, Reference};
 
 use super::access::Users;
 use super::base::{Base, BaseRecord};
@@ -186,6 +186,15 @@ impl NodeTable {
                 entry.insert(Box::new(node))
             }
         })
+    }
+
+    /// Records the `size` of `content` in the node `id`, if that still has it.
+    pub(super) fn record_size(&mut self, id: NodeId, content: Reference, size: u64) {
+        if let Ok(node) = self.get_mut(id)
+            && matches!(node.content, Content::Stored(file, _) if file.content == content)
+        {
+            node.size = Some(size);
+        }
     }
 
     pub(super) fn has_base(&self) -> bool {

@@ -93,11 +93,7 @@ impl Volume {
             let sizes =
                 MutexGuard::unlocked(&mut state, || self.store.read_sizes(requester, &contents))?;
             for ((id, content), size) in ids.into_iter().zip(contents).zip(sizes) {
-                if let Ok(node) = state.table.get_mut(id)
-                    && matches!(node.content, Content::Stored(file, _) if file.content == content)
-                {
-                    node.size = Some(size);
-                }
+                state.table.record_size(id, content, size);
             }
         }
     }
