@@ -15,7 +15,8 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use gix_hash::ObjectId;
@@ -35,6 +36,10 @@ use crate::pack::{BasePacks, DeltaEntries, Pack, PackWriter, encode_blob, write_
 
 /// Fewer blobs than this cost too little to get a shared pack at once, unless it is the first.
 pub(crate) const MIN_PACK_BLOB_COUNT: usize = 256;
+/// A pack does not wait for one with over this many times its blobs, such as that of a checkout of an old commit.
+const MAX_AWAITED_SIZE_FACTOR: usize = 8;
+/// A waiting pack compares the sizes this often, since that of a fetch grows.
+const SIZE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The shared packs of one leaf. Only the process that has locked the leaf may use them.
 pub struct SharedPacks {
@@ -42,6 +47,10 @@ pub struct SharedPacks {
     state: RwLock<SharedState>,
     /// Held while a pack of new blobs is written, so that trees which need the same blobs compress them once.
     writer_lock: Mutex<()>,
+    /// How many blobs the last holder of `writer_lock` is known to add.
+    writer_blob_count: AtomicUsize,
+    /// Takes the place of `writer_lock` for a much smaller pack than that lock's.
+    small_writer_lock: Mutex<()>,
     mount_clone: Mutex<Option<MountClone>>,
     has_added_pack: AtomicBool,
     is_stopping: AtomicBool,
@@ -90,6 +99,8 @@ impl SharedPacks {
             directory,
             state: RwLock::default(),
             writer_lock: Mutex::default(),
+            writer_blob_count: AtomicUsize::new(0),
+            small_writer_lock: Mutex::default(),
             mount_clone: Mutex::default(),
             has_added_pack: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
@@ -154,11 +165,37 @@ impl SharedPacks {
         }
     }
 
-    /// Starts a pack of new blobs, after any other that is being written.
+    /// Starts a pack of any number of new blobs, after any other such pack that is being written.
     pub fn start_pack(&self) -> io::Result<NewSharedPack<'_>> {
         let lock = self.writer_lock.lock();
+        self.writer_blob_count.store(0, Ordering::Relaxed);
+        self.create_pack(lock, "new-pack")
+    }
+
+    /// As [`Self::start_pack`], for `blob_count` blobs. It does not wait for a much larger pack.
+    fn start_sized_pack(&self, blob_count: usize) -> io::Result<NewSharedPack<'_>> {
+        let mut timeout = Duration::ZERO;
+        loop {
+            if let Some(lock) = self.writer_lock.try_lock_for(timeout) {
+                self.writer_blob_count.store(blob_count, Ordering::Relaxed);
+                return self.create_pack(lock, "new-pack");
+            }
+            if self.writer_blob_count.load(Ordering::Relaxed) > blob_count * MAX_AWAITED_SIZE_FACTOR
+            {
+                return self.create_pack(self.small_writer_lock.lock(), "small-pack");
+            }
+            timeout = SIZE_CHECK_INTERVAL;
+        }
+    }
+
+    /// `lock` guards `temporary_name`.
+    fn create_pack<'a>(
+        &'a self,
+        lock: MutexGuard<'a, ()>,
+        temporary_name: &str,
+    ) -> io::Result<NewSharedPack<'a>> {
         let base_packs = BasePacks::new(&self.read_state()?.packs);
-        let (writer, temporary_file) = self.create_writer("new-pack")?;
+        let (writer, temporary_file) = self.create_writer(temporary_name)?;
         Ok(NewSharedPack {
             shared: self,
             base_packs,
@@ -195,7 +232,7 @@ impl SharedPacks {
         mut contents: Vec<Reference>,
         check_progress: impl Fn() -> io::Result<()> + Sync,
     ) -> Result<()> {
-        let mut pack = self.start_pack()?;
+        let mut pack = self.start_sized_pack(contents.len())?;
         let writer = pack.writer.get_mut();
         let state = self.read_state()?;
         contents.retain(|content| !state.contains(content.id));
@@ -244,6 +281,7 @@ impl NewSharedPack<'_> {
         blobs: impl Iterator<Item = (&'a Record, &'a [u8])>,
     ) -> io::Result<()> {
         let blobs = Vec::from_iter(blobs);
+        (self.shared.writer_blob_count).fetch_add(blobs.len(), Ordering::Relaxed);
         let add_blob = |(): &mut (), &(record, content): &_| self.add_blob(record, content);
         map_parallel(&blobs, choose_thread_count(), || (), add_blob).map(drop)
     }

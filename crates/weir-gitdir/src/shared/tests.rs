@@ -251,6 +251,31 @@ fn damaged_entry_is_compressed_again_instead_of_being_merged() {
 }
 
 #[test]
+fn small_pack_is_written_while_a_much_larger_one_is() {
+    let mut fixture = Fixture::new();
+    let large_contents = fixture.land_changes(FILE_COUNT / 2);
+    let small_contents = fixture.land_changes(10);
+    let (shared, history) = (&fixture.shared, &fixture.history);
+    let has_started = std::sync::Once::new();
+    // The large pack goes on only after the small one has ended.
+    let add_small_pack = || {
+        has_started.call_once(|| {
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let (shared, history, contents) =
+                (shared.clone(), history.clone(), small_contents.clone());
+            std::thread::spawn(move || {
+                sender.send(shared.add_contents(&history, contents, || Ok(())).is_ok())
+            });
+            assert_eq!(receiver.recv_timeout(Duration::from_secs(120)), Ok(true));
+        });
+        Ok(())
+    };
+    (shared.add_contents(history, large_contents, add_small_pack)).unwrap();
+    assert_eq!(shared.read_state().unwrap().packs.len(), 3);
+    fixture.check_stored_contents();
+}
+
+#[test]
 fn a_merge_of_packs_and_a_new_pack_are_written_at_once() {
     let mut fixture = Fixture::new();
     for _ in 0..4 {
