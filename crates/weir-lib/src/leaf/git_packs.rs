@@ -172,8 +172,9 @@ impl GitEntry {
         directory: &mut GitDirectory,
         is_daemon: bool,
     ) {
-        self.maintenance.is_due.store(true, Ordering::SeqCst);
-        if !is_daemon || directory.is_maintenance_overdue() {
+        let was_due = self.maintenance.is_due.swap(true, Ordering::SeqCst);
+        // After a rebuild of the shared packs, one update makes all links private. The thread can still prune those.
+        if !is_daemon || was_due && directory.is_maintenance_overdue() {
             self.maintain_packs(directory);
         } else if !self.maintenance.has_thread.swap(true, Ordering::SeqCst) {
             let (entry, budget) = (self.clone(), weir_gitdir::ReadBudget::get_current());
