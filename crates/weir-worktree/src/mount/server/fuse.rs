@@ -312,9 +312,6 @@ impl Filesystem for RequestHandler {
     }
 
     fn open(&self, request: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        if super::handles::is_prototype("no-open") {
-            return reply.error(Errno::ENOSYS);
-        }
         if id.0 == FILE_NODE {
             let requester = Requester(request.pid());
             return open_served_file(&self.shared, requester, flags.acc_mode(), reply);
@@ -402,17 +399,6 @@ impl Filesystem for RequestHandler {
     ) {
         if id.0 == FILE_NODE {
             return reply.ok();
-        }
-        if super::handles::is_prototype("drop") && handle == SEARCH_HANDLE {
-            let _ = self.shared.notifier.wait().inval_inode(id, 0, 0);
-            self.shared
-                .volume
-                .state
-                .lock()
-                .table
-                .get_mut(id.0)
-                .unwrap()
-                .is_cached = false;
         }
         release_node(&self.shared, id.0, flags.acc_mode());
         reply.ok();

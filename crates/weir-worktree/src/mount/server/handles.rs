@@ -42,28 +42,6 @@ pub(super) fn open_node(
             let _ = MutexGuard::unlocked(&mut state, decode);
             let _ = fill_page_cache(shared, &mut state, requester, id);
         }
-        if is_prototype("fill-ahead") && is_search && !was_cached {
-            let parent = state.table.get(id)?.parent;
-            let ids = Vec::from_iter(
-                state
-                    .table
-                    .iterate_entries(parent, 0)
-                    .take(64)
-                    .map(|entry| entry.node),
-            );
-            for id in ids {
-                let Ok(node) = state.table.get_mut(id) else {
-                    continue;
-                };
-                if node.is_cached || node.lookup_count == 0 || node.users.count > 0 {
-                    continue;
-                }
-                node.is_cached = true;
-                node.users.count += 1;
-                let _ = fill_page_cache(shared, &mut state, requester, id);
-                end_access(&mut state, id, Access::Read);
-            }
-        }
         return Ok(is_search);
     }
     begin_access(&mut state, requester, id, Access::Write)?;
@@ -107,23 +85,6 @@ fn fill_page_cache(
         return Ok(());
     };
     let fill = || {
-        if is_prototype("pack") {
-            // An upper bound for one mapped file of objects. The content is wrong.
-            static PACK: std::sync::LazyLock<memmap2::Mmap> = std::sync::LazyLock::new(|| unsafe {
-                memmap2::Mmap::map(
-                    &std::fs::File::open(std::env::var("WEIR_PACK").unwrap()).unwrap(),
-                )
-                .unwrap()
-            });
-            static OFFSET: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-            let offset = OFFSET.fetch_add(size as usize, std::sync::atomic::Ordering::Relaxed)
-                % (PACK.len() - (1 << 20));
-            let _ = shared
-                .notifier
-                .wait()
-                .store(INodeNo(id), 0, &PACK[offset..][..size as usize]);
-            return Ok(());
-        }
         let bytes = objects.read_object(file.content.id, size, 0, usize::MAX);
         let bytes = bytes.ok_or(AbsentObject(file.content.id))?;
         #[cfg(test)]
@@ -166,10 +127,4 @@ pub(super) fn release_node(shared: &Shared, id: NodeId, mode: OpenAccMode) {
     }
     end_access(&mut state.lock(), id, Access::Write);
     shared.volume.writer_released.notify_all();
-}
-
-pub(super) fn is_prototype(name: &str) -> bool {
-    static NAME: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("WEIR_PROTOTYPE").unwrap_or_default());
-    *NAME == name
 }

@@ -57,7 +57,7 @@ impl SearchThrottle {
         if !self
             .admission
             .lock()
-            .admit_open(times, requester, search.start_time, now)
+            .admit_open(times, search.start_time, now)
         {
             return list_scarce_cores().map(|_| Duration::from_nanos(MAX_SLEEP_NANOSECONDS));
         }
