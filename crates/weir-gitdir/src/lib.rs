@@ -20,6 +20,7 @@ mod gaps;
 mod graph;
 mod index;
 mod index_diff;
+mod index_prediction;
 mod index_state;
 mod index_update;
 mod input;
@@ -58,7 +59,7 @@ use weir_protocol::Tag;
 
 pub use self::buffer::release_idle_buffers;
 pub use self::directory::{
-    BranchMove, GitDirectory, HeadChange, PreparedUpdate, PrivateChanges, TreeMove,
+    Announcer, BranchMove, GitDirectory, HeadChange, PreparedUpdate, PrivateChanges, TreeMove,
 };
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};

@@ -138,8 +138,8 @@ impl TreeKind for MountedFiles {
             return Ok(None);
         }
         let files = context.history.load_tree(id)?;
-        if let Some(announce_move) = context.announce_move {
-            announce_move(weir_gitdir::TreeMove {
+        if let Some(announcer) = context.announcer {
+            announcer.announce_move(weir_gitdir::TreeMove {
                 old_id: None,
                 new_id: id,
                 unstored_manifest: None,
