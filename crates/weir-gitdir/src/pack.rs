@@ -217,6 +217,11 @@ impl Pack {
         Self::delete(path).map(|()| true)
     }
 
+    /// Opens those files of the pack at `path` that exist. Deleting them then frees no block until they are closed.
+    pub(crate) fn open_files(path: &Path) -> impl Iterator<Item = File> {
+        (EXTENSIONS.iter()).flat_map(|extension| open_regular_file(&path.with_extension(extension)))
+    }
+
     pub(crate) fn delete(path: &Path) -> io::Result<()> {
         for extension in EXTENSIONS.iter().rev() {
             delete_file(&path.with_extension(extension))?;

@@ -20,7 +20,7 @@ use crate::files::{Files, PRIVATE_DIRECTORY, close_in_background, delete_file};
 use crate::graph::CommitGraph;
 use crate::index::Index;
 use crate::index_diff::list_cached_tree_ids;
-use crate::input::{open_regular_file, read_file};
+use crate::input::read_file;
 use crate::pack::{PACK_DIRECTORY, Pack, PackWriter};
 use crate::pack_set::{PackSet, locate_packs};
 use crate::record::Record;
@@ -351,7 +351,7 @@ impl ObsoletePacks {
         names.retain(|name| !record.packs.iterate_names().any(|own| own == name));
         let mut open_files = Vec::new();
         for path in names.iter().filter_map(|name| paths.get(name)) {
-            open_files.extend(open_regular_file(&path.with_extension("pack")));
+            open_files.extend(Pack::open_files(path));
             Pack::delete(path)?;
         }
         close_in_background(open_files);
