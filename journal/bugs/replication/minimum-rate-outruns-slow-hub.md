@@ -45,7 +45,8 @@ So 60 s after the last push, every hub that answers shows every manifest, and no
 | On a slow link, the peers' vectors wait behind their batches | The first version dated a vector by its arrival, and still served after 55 s at 20 kB a second. The round trip of the lag probe now counts too |
 | The threshold | At 45 s, a hub on links just above the minimum rates stopped serving, in `a_slow_hub_acknowledges_pushes_without_reading_a_full_window_first` |
 
-**Cost.** The slow hub's own store can again need over 60 s, as in 0.6.0. Two tests required that of it. They now require that it shows every manifest or is recovering at 60 s, and that it then serves with all of them.
+**Cost.** The slow hub's own store can again need over 60 s, as in 0.6.0. A recovering hub has not converged, so `a_hub_that_is_slower_than_the_minimum_rate_converges` and
+`a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected to fail again. Two others require, in the same cases, that the hub shows every manifest or is recovering at 60 s, and that it then serves with all of them.
 
 ## Left
 

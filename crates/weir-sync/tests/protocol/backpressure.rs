@@ -132,15 +132,30 @@ fn a_slow_hub_converges_after_bulk_pushes() {
     Workload::start_with(3, true, tuning).assert_convergence(&["hub-a"], 250);
 }
 
-#[test]
-fn a_hub_that_is_slower_than_the_minimum_rate_gives_no_stale_answer() {
+fn load_hub_that_is_slower_than_the_minimum_rate() -> Workload {
     let tuning = Tuning {
         bulk_threshold_bytes: PUSH_BYTES / 2,
         ..Tuning::default()
     };
     let mut workload = Workload::start_with(3, true, tuning);
     workload.run_writers(&["hub-a"], 25);
-    workload.assert_no_stale_answers();
+    workload
+}
+
+#[test]
+fn a_hub_that_is_slower_than_the_minimum_rate_gives_no_stale_answer() {
+    load_hub_that_is_slower_than_the_minimum_rate().assert_no_stale_answers();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hub below the minimum rate falls behind")]
+fn a_hub_that_is_slower_than_the_minimum_rate_converges() {
+    let mut workload = load_hub_that_is_slower_than_the_minimum_rate();
+    workload.run_writers(&[], 60);
+    assert!(
+        workload.count_missing() == 0,
+        "known issue: a hub below the minimum rate falls behind"
+    );
 }
 
 /// The faults after which a hub stores nothing.
@@ -367,19 +382,31 @@ fn a_hub_whose_flushes_exceed_half_a_minute_converges() {
     );
 }
 
+fn load_hub_during_its_first_slow_flush(second_count: usize) -> Workload {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(25.0);
+    workload.run_writers(&["hub-a", "hub-b"], second_count);
+    workload
+}
+
 #[test]
 fn a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush() {
-    let run_load = |second_count| {
-        let mut workload = Workload::start(3, false);
-        workload.cluster = Cluster::start(3);
-        workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(25.0);
-        workload.run_writers(&["hub-a", "hub-b"], second_count);
-        workload
-    };
-    let mut workload = run_load(3);
+    let mut workload = load_hub_during_its_first_slow_flush(3);
     workload.run_writers(&[], 60);
     assert_eq!(workload.count_missing(), 0);
-    run_load(24).assert_no_stale_answers();
+    load_hub_during_its_first_slow_flush(24).assert_no_stale_answers();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hub falls behind during its first slow flush")]
+fn a_hub_converges_after_heavy_load_during_its_first_slow_flush() {
+    let mut workload = load_hub_during_its_first_slow_flush(24);
+    workload.run_writers(&[], 60);
+    assert!(
+        workload.count_missing() == 0,
+        "known issue: a hub falls behind during its first slow flush"
+    );
 }
 
 #[test]
