@@ -30,16 +30,16 @@ pub struct TreeMove {
     pub unstored_manifest: Option<Manifest>,
     /// The other parents of the pending merge.
     pub merged_ids: Vec<Id>,
-    /// Their difference, if the command has computed it.
-    pub changes: Option<Arc<[Change]>>,
+    /// The difference of `old_id` and `new_id`.
+    pub changes: Arc<[Change]>,
 }
 
 impl TreeMove {
     fn list_changes_from(&self, id: Option<Id>, history: &History) -> Result<Arc<[Change]>> {
-        Ok(match &self.changes {
-            Some(changes) if id == self.old_id => changes.clone(),
-            _ => history.diff(id, Some(self.new_id))?.into(),
-        })
+        if id == self.old_id {
+            return Ok(self.changes.clone());
+        }
+        Ok(history.diff(id, Some(self.new_id))?.into())
     }
 }
 

@@ -147,7 +147,12 @@ impl Index {
 
     /// Returns the index of `tree`, without fingerprints. It holds only the prefixes itself.
     pub(crate) fn from_tree(tree: Tree) -> Self {
-        let mut prefixes = Vec::from_iter(tree.iterate_files().map(|(path, _)| split_path(path).0));
+        Self::from_paths(tree.clone(), tree.iterate_files().map(|(path, _)| path))
+    }
+
+    /// As [`Self::from_tree`], given the `paths` of all files of `tree`.
+    pub(crate) fn from_paths<'a>(tree: Tree, paths: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut prefixes = Vec::from_iter(paths.map(|path| split_path(path).0));
         prefixes.dedup();
         let directories = prefixes
             .into_iter()

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_format::path::is_reserved;
 use weir_format::{FileState, Id, Reference};
-use weir_history::{Change, HistoryError};
+use weir_history::{Change, HistoryError, Tree};
 use weir_os::process::get_umask;
 use weir_os::threads::run_concurrently;
 
@@ -138,15 +138,20 @@ impl TreeKind for MountedFiles {
             return Ok(None);
         }
         let files = context.history.load_tree(id)?;
-        if let Some(announcer) = context.announcer {
+        let build_index = || {
+            let Some(announcer) = context.announcer else {
+                return Index::from_tree(files);
+            };
+            let changes: Arc<[Change]> = Tree::default().diff(&files).into();
             announcer.announce_move(weir_gitdir::TreeMove {
                 old_id: None,
                 new_id: id,
                 unstored_manifest: None,
                 merged_ids: Vec::new(),
-                changes: None,
+                changes: changes.clone(),
             });
-        }
+            Index::from_paths(files, changes.iter().map(|change| &*change.path))
+        };
         let tag = UpdateTag::generate();
         let transition = Transition {
             to: Some(id),
@@ -165,7 +170,7 @@ impl TreeKind for MountedFiles {
         };
         let request = ControlRequest::Populate(id, request);
         let (index, result) = run_concurrently(
-            || context.measure("index", || Index::from_tree(files)),
+            || context.measure("index", build_index),
             || context.measure("files", || self.connection.send_request(&request)),
         );
         let result = result.and_then(|file_count| {

@@ -196,7 +196,7 @@ pub(crate) fn apply_update(
             new_id,
             unstored_manifest: update.new_manifest.cloned(),
             merged_ids,
-            changes: Some(update.changes[..].into()),
+            changes: update.changes[..].into(),
         });
     }
     // If the update does not happen, the next scan drops these exceptions.
