@@ -121,3 +121,24 @@ Three alternating runs of `cold-receivers --receivers 2` on an idle machine:
 
 **Herds.** 36 stale leaves, 1.67 s apart, did not finish within 190 s including their set-up, and left no figure. 124 clones at once from one hub all finished within 47 s, on the disk of the hubs and of six agents.
 Those agents' checkouts waited up to 3.3 s for the hub and 9.3 s for their own file writes, and 32 operations failed, among them landings for which no two hubs had stored the newest tip. The file writes suggest the shared disk, so this needs separate machines.
+
+## Old tasks
+
+With [12,000 agents and old tasks](twelve-thousand-agents.md), half of a hub's profile was encoding replies. A leaf that follows `main` lacks most versions that a tip of 10,000 to 60,000 landings ago lists, and P2 needs them all.
+That is a jump backwards, but only a commit that was newer than the leaf's tip counted as one. So each old baseline got a manifest patch and up to 1 MiB of exact deltas, many of them for blobs that the leaf had.
+
+Two hubs had 60,000 real landings. After each start of the hubs, two new leaves of depth 1 each ran `weir log TIP -n 1` for ten random old tips. These are three alternated runs on a busy host, so six leaves each, from 10dfda25 to 4a36638d.
+
+| For ten old tips | Before | **Jumps in both directions** |
+|---|---|---|
+| The hubs' CPU, s | 8.8, 9.3; 11.1, 8.6; 8.9, 6.8 | 4.5, 3.8; 5.6, 3.6; 5.2, 3.5 |
+| Seconds | 12.3, 14.1; 18.1, 15.2; 16.4, 16.1 | 6.5, 7.6; 10.2, 8.5; 8.9, 8.0 |
+| Sent, MB | 135 to 179 | **164 to 214** |
+| The leaf's CPU, s; its growth, MB | 7.6 to 9.7; 88 to 108 | 6.3 to 8.8; 90 to 118 |
+
+The bytes rose because an older version cannot be rebased on a newer one, so its root is sent. **Taking the missing bytes from the root** (commit e61a9d5a) looked like the obvious next step. In one run of two leaves it sent 161 and 143 MB instead of 265 and 214,
+but the hubs took 7.7 and 4.6 s instead of 6.5 and 3.9, and the leaves grew by 151 and 140 MB instead of 120 and 116. Every dropped edit became an uncompressed literal that the leaf keeps. It was removed.
+
+Requests for 128 files or more now have [the class of transfers](hub-admission.md), and a client has an allowance for each lane. In the fleet, a leaf's pulls had waited in turn behind its twelve bulk fetches. Those two changes were not timed alone.
+
+**What remains:** the first old tip takes a leaf 2 to 5 s, and the first ten about 8 s of its CPU time, a quarter of it for verifying and the rest spread out. Only a leaf that shows a manifest without its baselines' superseded versions could do less, which P2 forbids.
