@@ -51,6 +51,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [finding-changes](design/finding-changes.md) | Finding what changed |
 | [fsmonitor](design/fsmonitor.md) | git's fsmonitor hook |
 | [untracked-cache](design/untracked-cache.md) | Why only a mounted tree gives git an untracked cache, and how its server decides |
+| [twelve-thousand-agents](design/twelve-thousand-agents.md) | The hubs' capacity with 12,000 agents, and the hard cases of old tasks |
 | [finding-damage](design/finding-damage.md) | Damage that nobody was told of |
 | [fleet-on-machines](design/fleet-on-machines.md) | The fleet workload on real machines |
 | [where-the-time-goes](design/where-the-time-goes.md) | A handoff at full size: its limit, its phases, and why the slowest are slow |
