@@ -197,10 +197,11 @@ fn a_manifest_that_a_hub_stores_once_stays_visible_after_damage_and_is_repaired_
     damage_stored_blob(&data_directory, payload, flip_bit);
     cluster.restart();
 
-    let agent = cluster.clone_agent(
-        "agent",
-        &["--hub", "hub-1", "--branch", "main", "--depth", "1"],
-    );
+    // With `--hub`, the leaf could fail over, and hub-1 would not read the manifest.
+    let mut config = cluster.load_client_config();
+    config.hubs.retain(|hub| hub.name == "hub-1");
+    (config.scope.branches, config.scope.depth) = (vec!["main".to_owned()], Some(1));
+    let agent = cluster.clone_with_config("agent", &config);
     for (path, expected) in &check_in.files {
         assert!(
             fs::read(agent.directory.join(path)).unwrap() == *expected,
