@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use weir_gitdir::GitDirectory;
 use weir_worktree::mount::{PUBLIC_DIRECTORY, is_sandboxed_tree};
 use weir_worktree::{find_git_directory, protect_metadata_directory};
@@ -23,10 +23,18 @@ pub(super) struct GitEntry {
     tree_root: PathBuf,
     /// `None` if it is not open, or if the tree has no `.git` that weir made.
     pub directory: Mutex<Option<GitDirectory>>,
+    /// [`GitDirectories::release_deleted`] holds it around its lock of `directory`.
+    release_lock: Mutex<()>,
     pub maintenance: MaintenanceScheduler,
 }
 
 impl GitEntry {
+    /// Locks the directory, unless another command is using it.
+    pub(super) fn lock_unless_used(&self) -> Option<MutexGuard<'_, Option<GitDirectory>>> {
+        let _guard = self.release_lock.lock();
+        self.directory.try_lock()
+    }
+
     /// Makes `directory`, which is this entry's, the handle of what the tree has now, and restores its lost objects.
     pub(super) fn refresh_handle(
         &self,
@@ -76,6 +84,7 @@ impl GitDirectories {
             Arc::new(GitEntry {
                 tree_root: tree_root.to_owned(),
                 directory: Mutex::default(),
+                release_lock: Mutex::default(),
                 maintenance: MaintenanceScheduler::default(),
             })
         });
@@ -116,12 +125,31 @@ impl GitDirectories {
         weir_gitdir::release_idle_buffers();
         let entries = Vec::from_iter(self.entries.lock().values().cloned());
         for entry in entries {
-            if let Some(mut directory) = entry.directory.try_lock() {
+            if let Some(_guard) = entry.release_lock.try_lock()
+                && let Some(mut directory) = entry.directory.try_lock()
+            {
                 directory.take_if(|open| open.is_replaced().unwrap_or(false));
             }
         }
         self.entries.lock().retain(|_, entry| {
             Arc::get_mut(entry).is_none_or(|entry| entry.directory.get_mut().is_some())
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_of_deleted_directories_does_not_count_as_a_use() {
+        let directories = GitDirectories::default();
+        let entry = directories.get_entry(Path::new("tree"));
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| (0..20_000).for_each(|_| directories.release_deleted()));
+            while !thread.is_finished() {
+                assert!(entry.lock_unless_used().is_some());
+            }
         });
     }
 }

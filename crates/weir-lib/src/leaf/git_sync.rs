@@ -494,7 +494,7 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
     let invalidate_refs = || -> ApiResult<()> {
         let entry = leaf.git_directories.get_entry(session.tree_root);
         // A command such as `pull` must not wait for one that is writing files.
-        let Some(mut guard) = entry.directory.try_lock() else {
+        let Some(mut guard) = entry.lock_unless_used() else {
             return Ok(());
         };
         entry.refresh_handle(&mut guard, session.leaf)?;
