@@ -40,6 +40,7 @@ It names entries one by one, since git before 2.31 does not know `DIR/`.
   That is git's own fault, but weir turned the cache on. So the hook names everything instead, which costs about 75 ms more. For the same reason a linked worktree, where the hook is absent, gets none of the settings.
 - **"A user who turns the hook off accepts that fault."** Agent harnesses pass `-c core.fsmonitor=false` to every command, and the hook cannot read a split index or one of version 4.
   An independent tester (a model) showed a new file that was then omitted for good. So only a mounted tree has [that cache](untracked-cache.md).
+- **"0.5 s is long enough."** On an overloaded machine each late reply cost a mounted tree seconds, so the hook [now waits longer](../bugs/git-directory/late-hook-reply-adds-to-overload.md) there.
 - **"The hook works wherever git does."** git 2.56 takes FUSE for a network file system, and refuses any monitor with a warning. `fsmonitor.allowRemote` ends that.
 - **"A mount in the caller's view must fail the hook."** Sandboxes mask files all the time. The mount points count as unobserved instead, and a hash of them is in the token, so that git outside does not trust what git inside has cached.
 - **"A library that rewrites the index drops what it does not know."** libgit2 does, but dulwich 1.2 copies FSMN and UNTR beside the changed entries, and `git status` then omitted a file that it had removed from the index.

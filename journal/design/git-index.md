@@ -150,11 +150,59 @@ and the five comparisons that read its state share their tree objects. These are
 A clean merge took 91 to 145 ms before and 110 to 124 after, so it gained nothing measurable. What remains of a conflict is spread out: the added and deleted files, which are still examined through the mount,
 lookups in the tree's own index, the comparisons at about 80 ms, and the commit's repetition of the merge. A plain tree still reads each merged file.
 
+## A draft of a commit's index
+
+The sender's `.git` took 25 ms in the fleet, for three files. In a timeline of one update on two cores, the entries were known after 5 ms, and hashing and writing them took 6 to 7 more.
+The commit before it mostly waits for fsyncs. All figures of this and the next section are for 60,000 files in a sandbox's tree, on a host with a load average of 50 to 300.
+
+| Option | Measured | Verdict |
+|---|---|---|
+| A split index | 179 kB instead of 7.3 MB. libgit2 1.9.8 fails with `unsupported mandatory extension`, and the hook would have to learn it | No. `.git` is a real directory, so no reader can be given another file |
+| A faster SHA-1 | OpenSSL's takes 4.0 ms for the file, and the `sha1` crate uses SHA-NI too | No gain |
+| Resuming SHA-1 from saved states | Not built. The first of three random files is a quarter into the index, and the first of 950 at its start | No |
+| Another trailer | git only compares it, but libgit2 and dulwich verify it, and a null one [lets git put back an old index](#options) | No |
+| Cheaper pages; ms of CPU for 7 MB, median of 11 | Writes of 256 kB 2.4, of 1 MB 2.3, after freeing the old file 2.4, after `fallocate` 2.1, `copy_file_range` 3.2, over existing pages 1.1 | No. Only the last gains, and it is unsafe after a power loss |
+| Keeping each tree's index in memory | Not built. It would save a read of 2 ms beside the command, for a copy and 7 MB a tree | No |
+| Answering before the index is written | Not built. git could be held at the served configuration file, but `tar` and a library's open handle could not | No |
+| **Writing the entries during the commit's fsyncs** | Below | Chosen |
+
+The store does not show a commit before its fsync, so the thread that reads the old index predicts the entries from the files: at most 32, with 1 MB in all. It splices, writes and hashes them.
+The update computes the real entries as before, and continues the draft only if every byte is equal. So a wrong prediction costs time, and no rule about stat data exists twice.
+A partial commit and the commit of a merge get no draft. The wait for an unfinished one counts in the stage `tree_git`.
+
+All 40 commits of one run used their draft, and the index was complete 5.4 to 5.9 ms into the update instead of 11.4 to 11.6. These are ms in three runs of 50 handoffs, in which one build alternated with and without drafts:
+
+| | Without | With |
+|---|---|---|
+| The commit's stages `git` and `tree_git`, p50 | 14.5, 18.2, 31.8 | 11.9, 14.1, 24.6 |
+| The same, p10 | 10.3, 11.6, 15.1 | 8.5, 8.7, 10.2 |
+| The whole `commit --push`, p50 | 44, 118, 83 | 45, 96, 97 |
+| The same, p10 | 25.1, 37.6, 43.5 | 24.4, 29.8, 30.7 |
+
+The gain is less than the index's, since the two rounds of fsyncs of the refs now end the update. It saves no CPU time.
+A checkout has no draft: its stat data exists only when its files do, and the rest of its update already needs the second core.
+
+## The disk waits of an update
+
+**The guess was that an update waits for four fsyncs. It also waited in `unlink` and `rename`.** On ext4 with `discard` and no journal, freeing a block waits for the disk: 0.3 to 0.9 ms for a saved file.
+
+| Change | Gain |
+|---|---|
+| The replaced record and the two saved files stay open until the update has ended, and `HEAD` is synced beside the record | Installing the placeholders took 0.5 ms before its fsync instead of 1.4 to 2.5. The commit's stage at p50 went from 15.4, 14.2 and 20.6 to 14.1, 22.6 and 17.5, which is within the noise |
+| All three files of an obsolete pack stay open until a background thread closes them | In a script with 15 packs, the unlinks took 0.6 to 1.0 ms instead of 16 to 21. About one update in 16 has them |
+
+`packed-refs` is still synced after the record's rename. Without a journal, that fsync is what writes the rename before those of the refs.
+The placeholders' fsync of 1 to 1.4 ms could run beside the command's scan. That was not built, since every write of a tree's journal would have to wait for it.
+
+**Two threads were often no faster than one.** On the busy host a new thread started on its parent's core in 67 of 72 trials, although the other permitted core was idle: 3.5 and 3.9 ms of work took 7.5.
+So hashing and writing took their sum there.
+
 ## What remains
 
 | Cost | ms | What stands in the way |
 |---|---|---|
 | Every update: hashing 5.6, writing 3.7, reading 2.5, the untracked cache 0.8 | About 13 of CPU | The index is one file of 7 MB. libgit2 and dulwich read no split index, and verify the checksum |
+| A commit with a draft, whose target is 5 ms | 8.5 at p10 | The placeholders' fsync, 3 ms until the refs are known, and two rounds of fsyncs. They make git fail instead of showing an old position after a power loss |
 | 4,800 files: 3,000 trees, each read, hashed, packed and compared | About 35 | A leaf's trees check out different fork points, so they have few new trees in common. Packing the trees of `main`'s tips in the background would take them off the handoff, but costs more CPU in all |
 | 4,800 files: stat data | About 28 | The mount's server asks the daemon for each new file's length, and that reads the store |
 | A new tree: 60,000 stat data 95, the difference from the empty tree 29, comparing and splicing 38 | About 200 | Stat data is each tree's own, so a template index could replace only the second and the third. Shared tree objects would save 29 ms of CPU beside the stat data. Neither was built |

@@ -62,4 +62,16 @@ I built a table that learned those ids from git's index. Its test passed without
 A trace of a mounted `git status` of 59 ms on a busy machine gave 16 ms for git's start and configuration, 13 for reading the index, 6 for the hook, 13 for git's two passes over the entries, and 3 for the cache.
 Only the hook and the served file are weir's, and the file has since become cheaper. Neither `core.preloadIndex=false` nor `index.threads=1` changed the total beyond its noise.
 
+A later profile, of about 30 ms of CPU on two cores, tried what a configuration can change:
+
+| Option | Measured | Verdict |
+|---|---|---|
+| **The served file's usual content in the page cache.** The other content bypasses it | 4 requests to the server in a `git status` instead of 10. The median of 80 was 32.3 ms instead of 35.1, and the minimum 23.5 instead of 22.8 | Chosen |
+| `core.preloadIndex=false` | Saves 2 to 3 ms of CPU, for 20 threads that find nothing. Without the hook a status takes 316 ms instead of 250, and on four cores 340 instead of 172 | No: harnesses turn the hook off |
+| `index.threads` of 2 or 3 | 2 to 4 ms more CPU, and no faster | No |
+| Starting the hook without `sh` | 1 ms of CPU | No: a hook that cannot run would print an error in each command |
+| Huge pages for git's heap, with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 24.3 and 22.9 ms instead of 30.8 and 29.3 | Only the sandbox's environment can set it |
+
+So what remains is git's own work on 60,000 entries, much of it page faults: 3,800 in a status.
+
 A plain one spends 130 of 200 ms in listing directories, on the same machine, so its target of 110 ms cannot be met without the cache.
