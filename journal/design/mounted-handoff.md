@@ -39,6 +39,10 @@ It cannot while the server holds its lock and the file has no other user. On the
 I expected to decode the new blobs of `main` ahead of the reads. An absent object costs a read 160 µs and a search 140 µs. By calculation, that is 1 ms of a handoff and 1% of a search, so it was not built.
 The 21% of the reads' time in which a task waited for the disk counts the whole machine, and git's index is being written then. I could not reproduce it as a wait of the reads.
 
+On a busy host, 25 reads of changed files in a new tree took 6 to 21 ms with their objects, and 10 to 40 ms without. The limit of about 3 is **missed**.
+A trace had 92 `LOOKUP`, and 25 each of `OPEN`, `READ` and `RELEASE`. A request took about 20 µs if one core ran both sides, and 70 to 110 µs if it woke an idle core. The daemon took 140 to 280 µs for each absent object.
+With a server thread pinned to each core at all times, the reads took 4 to 14 ms and 13 to 37. That was not built: the other threads would have to be woken whenever those two block.
+
 ## The sender's scan
 
 I expected something that grows with the tree, and found nothing: a commit of three files asks the server for the changed paths, and opens only those. The stage is the whole local commit, apart from the store's flush.

@@ -83,3 +83,27 @@ So a search that is over 10 s old takes no lease either. A short search still wa
 - **Both of ripgrep's threads can settle on one core.** The other core's server thread then takes their requests, so that core never looks idle at a wakeup. A trace of such a search had 30,000 switches to idle on one core, and 1,000 on the other.
 - **One thread that waits for each request** leaves both cores idle in turn: `grep -r`, and writing files, with a `LOOKUP`, a `CREATE` and a `RELEASE` each. In a profile of the latter, 57% was idle and 25% the server.
   Polling took 10,000 files from 2.3 s to 1.5 or 1.6 in one run, and showed no gain within the noise of eight others. It was not built.
+
+## Uncached searches
+
+Without passthrough, a tree's first search leaves 13 to 20% of the two cores idle, and a repeated one 8%. In a trace, a core became idle 14,000 times, for 125 µs on average.
+Either a lone `LOOKUP` or `READDIRPLUS` had woken the other core's thread, or that thread had taken the request first. The kernel has one queue for all cores.
+
+Commit 6ac700ff has a preloaded library that changes how the pinned threads wait. The figures are from two reserved cores of a busy host. None was built.
+
+| The pinned threads | A first search | A repeated one, µs of CPU time for each file |
+|---|---|---|
+| Read, as in the product | | 37 to 42 |
+| Use `SCHED_IDLE` | 3.8 to 4.6 s, against 4.4 to 4.9, with the same CPU time | 43 to 46 |
+| Spin and yield | 4.3 to 4.9 s, against the same | 50 to 57. The server has a scheduling group of its own, so it spins for its fair share |
+| Wait in `poll`, so that each request wakes both | A third less idle time, and as much more CPU time: 1% faster in six alternated pairs | Within the noise |
+| Also spin after a `RELEASE`, or yield after an answer | A third less idle time, and a wall time within the noise | |
+
+An uncached search misses the 15,000 files a second once another runs beside it, so such searches do not run in turn. The same commit lets a search with two threads take the lease at 1,000 files a second.
+
+| Four first searches; s, in four runs | Together: the first; the slowest | In turn |
+|---|---|---|
+| 1 s apart | 7.8 to 11.0; 9.6 to 12.6 | 3.0 to 5.1; 8.6 to 14.8 |
+| 2.5 s apart | 3.1 to 6.4; 3.8 to 8.2 | 3.2 to 4.7; 5.5 to 11.7 |
+
+Searches that overlap fill each other's idle time. So running in turn helps a burst and harms a steady load, and the limit stays.
