@@ -165,6 +165,13 @@ impl MaintenanceScheduler {
     }
 }
 
+/// After a failure, the next command reads the index itself and reports the error.
+fn read_merge_index(directory: &mut Option<GitDirectory>) {
+    if let Some(Err(error)) = directory.as_mut().map(GitDirectory::read_merge_index) {
+        tracing::debug!(%error, "cannot read the index of a pending merge");
+    }
+}
+
 impl GitEntry {
     /// Follows each update of `directory`, which is this entry's. A thread that this one starts has its restrictions.
     pub(super) fn schedule_maintenance(
@@ -212,9 +219,7 @@ impl GitEntry {
             thread::sleep(MAINTENANCE_DELAY);
             let _scope = budget.as_ref().map(|budget| budget.enter_scope());
             let mut guard = self.directory.lock();
-            if let Some(Err(error)) = guard.as_mut().map(GitDirectory::read_merge_index) {
-                tracing::debug!(%error, "cannot read the index of a pending merge");
-            }
+            read_merge_index(&mut guard);
             let maintenance = (guard.as_ref())
                 .filter(|open| {
                     self.maintenance.is_due.load(Ordering::SeqCst)
@@ -238,6 +243,8 @@ impl GitEntry {
             });
             match result {
                 Ok(true) => {
+                    // A merge that ran meanwhile has started no thread.
+                    read_merge_index(&mut guard);
                     self.maintenance.is_due.store(false, Ordering::SeqCst);
                     return self.maintenance.has_thread.store(false, Ordering::SeqCst);
                 }
