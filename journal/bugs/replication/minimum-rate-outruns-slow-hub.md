@@ -35,18 +35,25 @@ With flushes of 25 s and pushes of 5 MB a second for 24 s, in virtual time:
 Their costs broke the promise of 0.6.0 that pushes keep about 40 a second, and that a hung hub slows nothing. A tester (a model) showed each on three real hubs, with links of 20 kB a second and with a frozen file system.
 In a large fleet, one slow hub would have stopped all the others. No limit can keep both promises: for 24 s a slow flush looks the same as a hung one, and a link of 20 kB a second cannot carry 40 pushes.
 
-**Fix.** The limits are those of 0.6.0 again. A hub samples, once a second, the vector that two of its peers hold. If it has lacked one for 55 s, it becomes `recovering`, which 0.6.0's hubs and leaves already understand.
-So 60 s after the last push, every hub that answers shows every manifest, and nobody slows down for the one that does not. The larger window and flush above remain.
+**Fix.** The limits are those of 0.6.0 again. A hub samples, once a second, the vector of small streams that two of its peers hold. If it has lacked one for 55 s, it becomes `recovering`, which 0.6.0's hubs and leaves already understand.
+So it answers no query that lacks a small push of 60 s ago, and nobody slows down for it. The larger window and flush above remain.
 
 | Case | Handling |
 |---|---|
 | Acknowledgements need the hub | It serves whenever fewer than two peers can confirm. Pushes then wait for it anyway |
-| The whole cluster is overloaded | It stops only while two peers report no lag, so the hubs cannot all stop at once |
-| On a slow link, the peers' vectors wait behind their batches | The first version dated a vector by its arrival, and still served after 55 s at 20 kB a second. The round trip of the lag probe now counts too |
+| The whole cluster is overloaded | It stops only while two peers hold that vector and its own of that time, so the hubs cannot all stop at once |
+| On a slow link, the peers' vectors wait behind their batches | The first version dated a vector by its arrival, and still served after 55 s at 20 kB a second. The shortest round trip of the lag probes now counts too |
 | The threshold | At 45 s, a hub on links just above the minimum rates stopped serving, in `a_slow_hub_acknowledges_pushes_without_reading_a_full_window_first` |
 
+**The first version, 167ac2e1, stopped the wrong hubs.** A tester (a model) showed both cases on real hubs. `only_hubs_that_lack_small_batches_stop_serving` failed with it.
+
+| Case | Cause | Now |
+|---|---|---|
+| A hub that lacked nothing stopped, and the slow one served. With three hubs, pushes then failed on all | It took the second shortest round trip for its own lag, which includes its own queue to a slow peer. It trusted the peers' flags of lag | The shortest counts, and the peers' vectors decide |
+| One upload of 30 MB in each of two sites stopped four of six hubs | Bulk batches counted | They do not, so a hub that lacks only those still answers after 60 s, as in 0.6.0 |
+
 **Cost.** The slow hub's own store can again need over 60 s, as in 0.6.0. A recovering hub has not converged, so `a_hub_that_is_slower_than_the_minimum_rate_converges` and
-`a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected to fail again. Two others require, in the same cases, that the hub shows every manifest or is recovering at 60 s, and that it then serves with all of them.
+`a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected to fail again. Another requires, in the second case, that the hub shows every manifest or is recovering at 60 s, and that it then serves with all of them.
 
 ## Left
 
@@ -54,4 +61,4 @@ A hub that is slow while it recovers, or whose flushes take over 30 s, still nee
 `a_slow_hub_converges_after_load_during_its_recovery` is expected to fail, as is `a_hub_whose_flushes_exceed_half_a_minute_converges`.
 
 **Tests.** `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` and `a_hung_hub_delays_no_push_under_heavy_load` failed with the first fix.
-`a_hub_that_is_slower_than_the_minimum_rate_gives_no_stale_answer`, `a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush` and the two tests of `a_stale_hub` fail if no hub becomes stale.
+`a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush` and the two tests of `a_stale_hub` fail if no hub becomes stale.

@@ -169,5 +169,5 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - `commit_on_lost_history_fails_finally_and_blocks_no_later_work` [repeats `reclone`](reclone-test-needs-unpaused-hubs.md) while its hub is isolated, and has the default timeout in place of 10 s.
 - `shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves` [gives `daemon stop` 600 s](../commands/stop-waits-for-other-processes.md). That is looser for the stop, and the same for the clone's files.
 - Since [a stale hub stops serving](../replication/minimum-rate-outruns-slow-hub.md), `a_hub_that_is_slower_than_the_minimum_rate_converges` and `a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected failures, with their
-  assertions unchanged. That is weaker, and the README has the issue. They were briefly replaced by tests that also accept a recovering hub, which remain beside them.
+  assertions unchanged. That is weaker, and the README has the issue. They were briefly replaced by tests that also accept a recovering hub, of which the second remains. The first uses the bulk lane, for which no hub stops any longer.
   `a_hung_hub_delays_heavy_load_only_while_its_flush_may_be_a_slow_one` is deleted, since the stricter `a_hung_hub_delays_no_push_under_heavy_load` passes.

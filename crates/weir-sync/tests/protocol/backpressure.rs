@@ -2,7 +2,7 @@
 //!
 //! Work takes no virtual time, so a slow hub runs once a second, and a small window limits what it handles then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_format::Id;
@@ -132,25 +132,15 @@ fn a_slow_hub_converges_after_bulk_pushes() {
     Workload::start_with(3, true, tuning).assert_convergence(&["hub-a"], 250);
 }
 
-fn load_hub_that_is_slower_than_the_minimum_rate() -> Workload {
+#[test]
+#[should_panic(expected = "known issue: a hub below the minimum rate falls behind")]
+fn a_hub_that_is_slower_than_the_minimum_rate_converges() {
     let tuning = Tuning {
         bulk_threshold_bytes: PUSH_BYTES / 2,
         ..Tuning::default()
     };
     let mut workload = Workload::start_with(3, true, tuning);
     workload.run_writers(&["hub-a"], 25);
-    workload
-}
-
-#[test]
-fn a_hub_that_is_slower_than_the_minimum_rate_gives_no_stale_answer() {
-    load_hub_that_is_slower_than_the_minimum_rate().assert_no_stale_answers();
-}
-
-#[test]
-#[should_panic(expected = "known issue: a hub below the minimum rate falls behind")]
-fn a_hub_that_is_slower_than_the_minimum_rate_converges() {
-    let mut workload = load_hub_that_is_slower_than_the_minimum_rate();
     workload.run_writers(&[], 60);
     assert!(
         workload.count_missing() == 0,
@@ -578,4 +568,48 @@ fn a_stale_hub_serves_again_when_acknowledgements_need_it() {
     assert!(workload.count_missing() > 0);
     let state = workload.cluster.get_status(SLOW_HUB).state;
     assert_ne!(state, NodeState::Recovering);
+}
+
+/// Limits each of `directions` to 25 kB a second, runs a writer on hub-a, and returns the hubs that stop serving.
+fn list_stale_hubs(hub_count: u8, tuning: Tuning, directions: &[(&str, &str)]) -> BTreeSet<String> {
+    let mut workload = Workload::start(hub_count, false);
+    workload.cluster = Cluster::start_with(hub_count, tuning);
+    for &(sender, receiver) in directions {
+        let direction = (sender.to_owned(), receiver.to_owned());
+        workload.cluster.network.bandwidths.insert(direction, 25e3);
+    }
+    workload.run_writers(&["hub-a"], 3);
+    let mut names = BTreeSet::new();
+    for _ in 0..90 {
+        workload.run_writers(&[], 1);
+        for hub in workload.cluster.hubs.clone() {
+            if workload.cluster.get_status(&hub.name).state == NodeState::Recovering {
+                names.insert(hub.name);
+            }
+        }
+    }
+    names
+}
+
+#[test]
+fn only_hubs_that_lack_small_batches_stop_serving() {
+    let directions = [
+        ("hub-a", "hub-c"),
+        ("hub-b", "hub-c"),
+        ("hub-a", "hub-d"),
+        ("hub-b", "hub-d"),
+    ];
+    assert!(list_stale_hubs(3, Tuning::default(), &directions[..1]).is_empty());
+    let names = list_stale_hubs(3, Tuning::default(), &directions[..2]);
+    assert_eq!(Vec::from_iter(names), ["hub-c"]);
+    let names = list_stale_hubs(4, Tuning::default(), &directions);
+    assert!(
+        names.iter().all(|name| name.as_str() >= "hub-c"),
+        "{names:?}"
+    );
+    let tuning = Tuning {
+        bulk_threshold_bytes: PUSH_BYTES / 2,
+        ..Tuning::default()
+    };
+    assert!(list_stale_hubs(4, tuning, &directions).is_empty());
 }
