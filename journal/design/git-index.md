@@ -149,6 +149,7 @@ and the five comparisons that read its state share their tree objects. These are
 
 A clean merge took 91 to 145 ms before and 110 to 124 after, so it gained nothing measurable. What remains of a conflict is spread out: the added and deleted files, which are still examined through the mount,
 lookups in the tree's own index, the comparisons at about 80 ms, and the commit's repetition of the merge. A plain tree still reads each merged file.
+[Most of the rest has since gone](merging-into-a-task.md).
 
 ## A draft of a commit's index
 

@@ -55,6 +55,7 @@ I expected something that grows with the tree, and found nothing: a commit of th
 | The rest, which includes an fsync of the retry record, and five readings of git's state of about 60 system calls each | 7 |
 
 The command's thread makes 1,200 system calls. The repeated readings are what lets a command notice a git command that runs beside it, so they stay.
+[Two of them, and the wait for the record's fsync, went later](merging-into-a-task.md#a-commit-of-a-few-files).
 
 ## A search
 
