@@ -83,6 +83,7 @@ pub struct Leaf {
     /// The error of every operation but a query, if this process may only read the leaf.
     pub(crate) write_access: ApiResult<()>,
     stored_token: StoredToken,
+    segment_links: Arc<store_links::SegmentLinks>,
     is_stopping: Arc<AtomicBool>,
     exchange_stage: Arc<Mutex<ExchangeStage>>,
     pub(crate) recent_manifests: Arc<RecentManifests>,
@@ -165,6 +166,7 @@ impl Leaf {
             git_packs: Arc::new(GitPacks::open(&directory, &queries, connectivity)),
             git_directories: GitDirectories::default(),
             write_access,
+            segment_links: Arc::new(store_links::SegmentLinks::new(&directory)),
             directory,
             connectivity,
             trees,
@@ -203,6 +205,7 @@ impl Leaf {
             node,
             write_access: self.write_access.clone(),
             stored_token: StoredToken::create_absent(),
+            segment_links: self.segment_links.clone(),
             is_stopping: self.is_stopping.clone(),
             exchange_stage: self.exchange_stage.clone(),
             recent_manifests: self.recent_manifests.clone(),

@@ -353,8 +353,6 @@ pub struct SandboxedTrees {
     uncovered_directory: Arc<OnceLock<UncoveredDirectory>>,
     /// How many commits the last push found on no hub and in no outbox.
     pub(super) lost_commit_count: AtomicU64,
-    /// The trees' finished commands at the last [`Self::take_command_activity`].
-    observed_command_count: AtomicU64,
 }
 
 impl SandboxedTrees {
@@ -564,13 +562,6 @@ impl SandboxedTrees {
         if status.unacknowledged_count > 0 || node.remove_identity().is_err() {
             self.retired_identities.lock().push(node);
         }
-    }
-
-    /// Returns whether a tree has finished a command since the last call.
-    pub(super) fn take_command_activity(&self) -> bool {
-        let trees = self.trees.read();
-        let count = (trees.values().map(|tree| tree.count_finished_commands())).sum();
-        self.observed_command_count.swap(count, Ordering::Relaxed) != count
     }
 
     /// Whether there is a tree whose mounts to check, or work for [`Self::finish_removals`].

@@ -8,9 +8,11 @@ use std::fs::{self, DirEntry, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, DirEntryExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use weir_gitdir::GitDirectory;
 use weir_node::{ClientConfig, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
+use weir_os::confinement::run_unconfined;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_worktree::WorkingTree;
 use weir_worktree::mount::is_mounted_tree;
@@ -41,41 +43,62 @@ const LINKED_DIRECTORIES: [&str; 5] = [
 
 /// Makes the links current, or deletes them if the hubs have every commit. A failure is only logged.
 pub(super) fn protect_unpushed_commits(leaf: &Leaf) {
-    if leaf.write_access.is_ok()
-        && !leaf.is_sandboxed()
-        && let Err(error) = update_store_links(leaf)
-    {
+    if leaf.write_access.is_err() {
+        return;
+    }
+    let result = match leaf.is_sandboxed() {
+        true => (leaf.segment_links).link_through(leaf.node.store().get_durable_segment()),
+        false => update_store_links(leaf),
+    };
+    if let Err(error) = result {
         tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
     }
 }
 
-impl Leaf {
-    /// Links the log files that are newer than the links, since the confined thread of a sandbox's command cannot. It
-    /// deletes no link, because `git clean` may be running.
-    pub fn link_new_log_files(&self) {
-        if self.write_access.is_err() || !self.sandboxes.take_command_activity() {
-            return;
-        }
-        let link_log_files = |location: &LinkLocation| {
-            let destination = (location.path.join(LINK_DIRECTORY)).join(LEAF_STORE_DIRECTORY);
-            let _lock = lock_directory(&location.path)?;
-            let linked_names =
-                BTreeSet::from_iter(list_entries(&destination)?.iter().map(DirEntry::file_name));
-            for entry in list_entries(&self.directory.join(LEAF_STORE_DIRECTORY))? {
-                if !linked_names.contains(&entry.file_name()) {
-                    allow_absence(fs::hard_link(
-                        entry.path(),
-                        destination.join(entry.file_name()),
-                    ))?;
-                }
-            }
-            io::Result::Ok(())
-        };
-        let locations = LinkLocation::list(&self.directory.with_file_name(""));
-        if let Some(Err(error)) = locations.first().map(link_log_files) {
-            tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
+/// Links the log's new segments for the commands of all sandboxes of one leaf.
+pub(super) struct SegmentLinks {
+    /// The host's `.weir`.
+    leaf_directory: PathBuf,
+    /// This segment and all earlier ones have links.
+    linked_segment: AtomicU32,
+}
+
+impl SegmentLinks {
+    pub(super) fn new(leaf_directory: &Path) -> Self {
+        Self {
+            leaf_directory: leaf_directory.to_owned(),
+            linked_segment: AtomicU32::new(0),
         }
     }
+
+    /// Returns once `segment`, whose files exist, and all earlier segments have links. The caller may be confined.
+    fn link_through(&self, segment: u32) -> ApiResult<()> {
+        if segment > self.linked_segment.load(Ordering::SeqCst) {
+            let directory = self.leaf_directory.clone();
+            run_unconfined(move || link_new_log_files(&directory))?;
+            self.linked_segment.fetch_max(segment, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+}
+
+/// Links the log files that have no link. It deletes no link, because `git clean` may be running.
+fn link_new_log_files(leaf_directory: &Path) -> io::Result<()> {
+    let locations = LinkLocation::list(&leaf_directory.with_file_name(""));
+    let Some(location) = locations.first() else {
+        return Ok(());
+    };
+    let destination = (location.path.join(LINK_DIRECTORY)).join(LEAF_STORE_DIRECTORY);
+    let _lock = lock_directory(&location.path)?;
+    let linked_names =
+        BTreeSet::from_iter(list_entries(&destination)?.iter().map(DirEntry::file_name));
+    for entry in list_entries(&leaf_directory.join(LEAF_STORE_DIRECTORY))? {
+        let name = entry.file_name();
+        if !linked_names.contains(&name) {
+            allow_absence(fs::hard_link(entry.path(), destination.join(name)))?;
+        }
+    }
+    Ok(())
 }
 
 fn update_store_links(leaf: &Leaf) -> ApiResult<()> {

@@ -34,7 +34,7 @@ use crate::disk::cancellation::begin_lookup;
 use crate::format_file::{has_finalized_format, write_exclusive_format, write_finalized_format};
 use crate::gate::Gate;
 use crate::index::{Layers, Memtable, Table};
-use crate::log::Segments;
+use crate::log::{Part, Segments};
 use crate::verify::BlobSender;
 use crate::{StoreError, StoreOptions, StoreStatus};
 
@@ -130,6 +130,13 @@ impl Store {
     /// Returns the position up to which the log is durable and published.
     pub fn get_durable_position(&self) -> crate::LogPosition {
         self.shared.state.read().checkpoint_state.cursor.position
+    }
+
+    /// Returns the number of the segment that has the last durable frame, or 0 if the log is empty. It never decreases.
+    pub fn get_durable_segment(&self) -> u32 {
+        let cursor = self.shared.state.read().checkpoint_state.cursor;
+        // A cursor at offset 0 is in a segment whose files may not exist yet.
+        cursor.segment - u32::from(cursor.get_offset(Part::Log) == 0)
     }
 
     /// Returns the durable value of a note.

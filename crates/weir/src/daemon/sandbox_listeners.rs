@@ -148,7 +148,6 @@ impl SandboxListeners {
 
     /// Does the work of [`Self::start_maintenance`] on this thread.
     pub(super) fn maintain_trees(&self, leaf: &Leaf) {
-        leaf.link_new_log_files();
         // A paused server delays only the mounting of its own tree, so each tree with a server gets a thread that is not joined.
         let mut trees = leaf.sandboxes.list();
         trees.retain(|tree| tree.needs_mounting());

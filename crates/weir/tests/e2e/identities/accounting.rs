@@ -392,7 +392,7 @@ fn a_clean_of_the_leafs_tree_keeps_the_unpushed_commits_of_its_sandboxes() {
         std::fs::remove_file(path).unwrap();
     }
     let id = sandbox.commit_file("file", "unpushed", "--branch task");
-    wait_until("the log is linked", || !list_log_links().is_empty());
+    assert!(!list_log_links().is_empty());
 
     let old_pid = host.leaf.get_daemon_pid().unwrap();
     // git fails on the sandbox's mount points, after it has deleted everything else.
@@ -412,6 +412,48 @@ fn a_clean_of_the_leafs_tree_keeps_the_unpushed_commits_of_its_sandboxes() {
     let token_path = host.create_token("host", &[]);
     host.leaf.run_json(&["push", "--token-file", &token_path]);
     assert_eq!(host.find_pusher(&id), "host");
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("the sandbox's mounts are detached", || {
+        let mounts = std::fs::read_to_string("/proc/self/mountinfo").unwrap();
+        !mounts.contains(host.cluster.get_root().to_str().unwrap())
+    });
+}
+
+#[test]
+fn a_sandboxs_commit_in_a_new_log_segment_is_linked_before_it_is_confirmed() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox_with("refused", &["--read-only"], None);
+    let find_log_name = |message: &str| {
+        let entries = std::fs::read_dir(host.leaf.directory.join(".git/weir/leaf/store")).unwrap();
+        let mut paths = entries.map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| {
+            path.extension() == Some("log".as_ref())
+                && String::from_utf8_lossy(&std::fs::read(path).unwrap()).contains(message)
+        });
+        path.map(|path| path.file_name().unwrap().to_owned())
+    };
+    let mut ids = Vec::new();
+    let mut log_names = std::collections::BTreeSet::new();
+    while log_names.len() < 3 {
+        assert!(ids.len() < 200, "the commits are all in {log_names:?}");
+        let message = format!("unpushed-{:03}", ids.len());
+        sandbox.run_script(&format!("head -c 20000 /dev/urandom > file{}", ids.len()));
+        let report = sandbox.run_json(&format!("commit -m {message} --branch task"));
+        let linked_name = find_log_name(&message);
+        log_names.insert(linked_name.unwrap_or_else(|| panic!("no link has {message}")));
+        ids.push(get_string(&report, "id"));
+    }
+
+    host.leaf.run_json(&["daemon", "stop"]);
+    let mut command = std::process::Command::new("git");
+    (command
+        .args(["clean", "-ffdx"])
+        .current_dir(&host.leaf.directory))
+    .run();
+    assert!(!host.leaf.directory.join(".weir/config.toml").exists());
+    for id in &ids {
+        host.leaf.run_json(&["show", id]);
+    }
     host.leaf.run_json(&["daemon", "start"]);
     wait_until("the sandbox's mounts are detached", || {
         let mounts = std::fs::read_to_string("/proc/self/mountinfo").unwrap();
