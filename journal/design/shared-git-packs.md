@@ -38,6 +38,20 @@ Merged links disappear after nearly every checkout, so that would have been comm
 Now only a command that moves the tree deletes packs, behind its placeholders. git may have named an unused object since the marking, so that command walks the objects that git has added, and keeps the packs if it
 finds one. git also writes no object that a pack has, and only touches that pack. weir therefore dates its packs two minutes back, and keeps one with a recent mtime.
 
+## Checkouts of old commits
+
+In a fleet of 12,000 agents where one task in 20 forked up to 60,000 landings back, the agents' machines saturated. The stage `git` of such a handoff took 13.5 s on average, for 56,000 files. But that of a task's start took 7.5 s,
+and that of a commit 1 s. The causes came from reading the code, and a script reproduced the first two: on two cores, one tree checks out four commits of 30,000 new blobs, and three others four of 500, one of them meanwhile.
+
+| Cause | Change | Without | With |
+|---|---|---|---|
+| One lock covered every new pack, so that trees compress a blob once | A pack does not wait for one with over eight times its blobs (2e51ab76). Both may then compress the same ones | The small checkout: 1,891 to 3,822 ms | 134 to 466 |
+| Old blobs double the packs. Each rebuild copied the tip's blobs, and made every tree prune its link to the old copy | A pack with most of the blobs to keep stays, if seven eighths of it are in use (0ef335be) | The daemon wrote 768 MB, in 19.0 to 19.8 s of CPU | 469 MB, in 18.7 to 19.2 s |
+| A rebuild makes all of a tree's links private, which counted as overdue, so a command pruned them itself | It does so only if the last update's maintenance is unfinished (8eb1db1d) | | Not timed |
+
+Each is from three alternated runs on a busy host and tmpfs. A rebuild also checked each entry of the tip's pack against its CRC, which now happens less often.
+The large checkout still takes 2.2 to 2.7 s, to decode and compress its blobs. A fetch that is being packed still occupies the thread that follows `main`, so checkouts meanwhile compress `main`'s new blobs themselves.
+
 ## Figures
 
 These are from a machine with a load average of 60 to 130, on two pinned cores, with 60,000 files and a build without LTO. They show where the time is, and are no comparison.
