@@ -100,9 +100,29 @@ So the flood now delays pushes instead of landings. A leaf's push probably waits
 **A lone push** to three hubs took 2.79, 2.55 and 2.36 ms at p50, against 2.80, 2.57 and 2.49 for 0.6.0 in the same kind of build, alternately.
 At saturation the hubs acknowledged 6,520, 6,243 and 7,353 a second, against 6,618, 7,174 and 7,334 for the released 0.6.0, which has LTO.
 
+## Five hubs on one core
+
+[The hubs' page](../../docs/performance/ageing.md#hubs-under-load) has the table. **Most of its targets are missed.** Memory stays bounded and no answer is wrong, but landings fall to half at twice the capacity, and nearly stop when the leader dies at four times.
+The runs with steps used e01cad3e, as did two of the kills. The first run also counted its messages, and the third kill was profiled. Each step has only 10 to 150 handoffs, and the trees' share of the load is too small for their own waiting to relieve the hubs. So the rows of handoffs say little. Convergence was not checked.
+
+| What stands in the way | Evidence |
+|---|---|
+| The window for landings is at least 1 MiB on each hub, or 850 pushes on five. That is 3 s of this core's work, and a landing waits 5 s for its source | By calculation. The first failure of two runs was that the source was not visible on the leader yet |
+| A hub verifies a push before it waits for the window or the rate limit, and may then reject it | At four times the load, verifying records took 44% of the hubs' samples, and clients' pushes at least a quarter of that |
+| A push that waits for the window has no timeout, so the backlog outlasts the load | By reading. Landings ran at up to twice the offered rate in the 40 s after it |
+| Five hubs' threads share the core, so a leader's heartbeats can be late by more than an election's timeout | Not isolated |
+
+A smaller window was not tried. With 12 hubs and 50,000 pushes a minute, 256 KiB would delay handoffs whenever the leader is half a second behind.
+
+**The state machine mostly waits for a core.** On the cluster its steps took 50 to 90% of the time, although its thread used a third of a core. Three hubs and their load on four cores showed why, in 5 s of scheduler events:
+the three threads ran for 4.4 s, were preempted for 2.7, mostly by the threads that they had just woken, and waited 0.36 s for the allocator's locks and 0.06 for the store's. So no allocator or lock was changed.
+
+**Packets.** A leaf of 30 trees at the target's rates exchanged 21 to 25 packets a second each way with its hub, on loopback with an MTU of 60,000, and received 75 kB. With a saturated disk its pings rose from 1 or 2 a second to about 12.
+For 83 leaves that is 2,000 a second. The mesh adds about 3,000 by calculation: a push costs its hub two writes to each peer, and each peer one. Delaying the confirmations of all but three peers, and the announcements of stored tips,
+would save about 900. That was not built. A hub's profile at 20,000 pushes a minute had no function of ours above 3%, and verification was a quarter of it.
+
 ## What remains
 
-- No run has had hubs that were the bottleneck of cheap handoffs, and none has been at the fleet's size.
 - Replies that a wire client does not read are bounded for each connection, and not in sum.
 - A job's own parallel map starts threads that no class counts.
 - The leader's own jobs and its backlog of landings have [their own limits](landing-admission.md), and none on the sum of all connections.

@@ -36,7 +36,7 @@ Their costs broke the promise of 0.6.0 that pushes keep about 40 a second, and t
 In a large fleet, one slow hub would have stopped all the others. No limit can keep both promises: for 24 s a slow flush looks the same as a hung one, and a link of 20 kB a second cannot carry 40 pushes.
 
 **Fix.** The limits are those of 0.6.0 again. A hub samples, once a second, the vector of small streams that two of its peers hold. If it has lacked one for 55 s, it becomes `recovering`, which 0.6.0's hubs and leaves already understand.
-So it answers no query that lacks a small push of 60 s ago, and nobody slows down for it. The larger window and flush above remain.
+It then answers no query, and nobody slows down for it. The larger window and flush above remain.
 
 | Case | Handling |
 |---|---|
@@ -56,6 +56,10 @@ So it answers no query that lacks a small push of 60 s ago, and nobody slows dow
 `a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected to fail again. Another requires, in the second case, that the hub shows every manifest or is recovering at 60 s, and that it then serves with all of them.
 
 ## Left
+
+**Behind very slow links, a hub learns of its lag late,** since its peers' vectors wait behind their batches. On real hubs with links of 25 kB a second, the slow hubs still answered 404 for a push of 62 s earlier, in both cases tried.
+Accepting the vector of the one peer whose reports are recent stopped the hub in one of three such runs, and was not kept. The peers know of the lag at once, and need a way to say so that no batch delays.
+`a_hub_stops_serving_although_the_reports_of_one_peer_wait_behind_batches` is expected to fail.
 
 A hub that is slow while it recovers, or whose flushes take over 30 s, still needs over 60 s to store everything. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
 `a_slow_hub_converges_after_load_during_its_recovery` is expected to fail, as is `a_hub_whose_flushes_exceed_half_a_minute_converges`.

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: hubs_under_load.sh BINARY_DIRECTORY OUTPUT_DIRECTORY KILL_SECOND [OPTIONS OF weir-bench fleet local]
 #
-# Runs `fleet local` with all hubs on the first allowed core, from the start of the load. The leader is killed at
-# KILL_SECOND of the load, unless that is 0. OUTPUT_DIRECTORY gets the report, the hubs' logs and the time of the kill.
+# Runs `fleet local` with all hubs on the first allowed core, once the set-up has ended. The leader is killed KILL_SECOND
+# seconds later, unless that is 0. OUTPUT_DIRECTORY gets the report, the hubs' logs and the time of the kill.
 set -eu
 binaries=$(realpath "$1")
 mkdir -p "$2"

@@ -613,3 +613,22 @@ fn only_hubs_that_lack_small_batches_stop_serving() {
     };
     assert!(list_stale_hubs(4, tuning, &directions).is_empty());
 }
+
+#[test]
+#[should_panic(expected = "known issue: a hub behind slow links answers after 60 s")]
+fn a_hub_stops_serving_although_the_reports_of_one_peer_wait_behind_batches() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(3);
+    for (hub, rate) in [("hub-a", 1e4), ("hub-b", 4e4)] {
+        let direction = (hub.to_owned(), SLOW_HUB.to_owned());
+        workload.cluster.network.bandwidths.insert(direction, rate);
+    }
+    workload.run_writers(&["hub-a"], 4);
+    workload.run_writers(&[], 60);
+    assert!(workload.count_missing() > 0);
+    let state = workload.cluster.get_status(SLOW_HUB).state;
+    assert!(
+        state == NodeState::Recovering,
+        "known issue: a hub behind slow links answers after 60 s"
+    );
+}
