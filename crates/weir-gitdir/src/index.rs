@@ -3,7 +3,6 @@
 //! weir writes version 2, which every library reads, or version 3 if an entry has extended flags.
 
 mod conversion;
-mod draft;
 mod splicing;
 
 use std::io;
@@ -13,10 +12,8 @@ use std::path::Path;
 use bstr::ByteSlice;
 use gix_hash::ObjectId;
 use gix_index::entry::{Flags, Mode, Stat};
-use parking_lot::Mutex;
 use sha1::{Digest, Sha1};
 
-use self::draft::Draft;
 pub(crate) use self::splicing::SplicedIndex;
 use crate::buffer::Buffer;
 use crate::graph::CommitGraph;
@@ -52,8 +49,6 @@ pub(crate) struct Index {
     ignore_file_indexes: Vec<usize>,
     /// No entry has a later ctime, in seconds.
     max_change_time: u32,
-    /// The predicted entries of the index that replaces this one.
-    draft: Mutex<Option<Draft>>,
 }
 
 /// An encoded entry.
@@ -197,7 +192,6 @@ impl Index {
             irregular_indexes: Vec::new(),
             ignore_file_indexes: Vec::new(),
             max_change_time: 0,
-            draft: Mutex::default(),
         })
     }
 
@@ -252,7 +246,6 @@ impl Index {
             irregular_indexes,
             ignore_file_indexes,
             max_change_time,
-            draft: Mutex::default(),
         };
         let extensions = index.iterate_extensions();
         let extension_bytes: usize = extensions.map(|(_, data)| 8 + data.len()).sum();

@@ -197,8 +197,9 @@ impl<'a> FileStats<'a> {
             replacements.sort_by_key(|replacement| replacement.path);
         }
         let index = diff.index.splice(&replacements);
+        let (file, path) = files.create_temporary_file("index")?;
         let mut modified_time = self.scan.time;
-        let (file, path) = index.write_file(files, || {
+        index.write_to(&file, || {
             let mut extensions = vec![(TREE_EXTENSION, tree_extension)];
             modified_time =
                 add_monitor_extensions(&mut extensions, files, target, &self.scan, &index)?;
@@ -376,7 +377,7 @@ fn read_stats(
 }
 
 /// git keeps the low 32 bits of each field.
-pub(crate) fn convert_stat(stat: rustix::fs::Stat) -> Stat {
+fn convert_stat(stat: rustix::fs::Stat) -> Stat {
     Stat {
         mtime: Time {
             secs: stat.st_mtime as u32,

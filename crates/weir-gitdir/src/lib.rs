@@ -20,7 +20,6 @@ mod gaps;
 mod graph;
 mod index;
 mod index_diff;
-mod index_prediction;
 mod index_state;
 mod index_update;
 mod input;
@@ -59,7 +58,7 @@ use weir_protocol::Tag;
 
 pub use self::buffer::release_idle_buffers;
 pub use self::directory::{
-    Announcer, BranchMove, GitDirectory, HeadChange, PreparedUpdate, PrivateChanges, TreeMove,
+    BranchMove, GitDirectory, HeadChange, PreparedUpdate, PrivateChanges, TreeMove,
 };
 pub use self::error::{Error, Result};
 pub use self::index_state::{AddedFile, HiddenFile, IndexConflict, IndexState, TreePath};

@@ -41,8 +41,8 @@ pub struct TreeContext<'a> {
     pub warnings: Option<&'a (dyn Fn(Warning) + Sync)>,
     /// Receives what the update of the tree's `.git` needs to know of the files.
     pub written_files: Option<&'a Mutex<weir_gitdir::WrittenFiles>>,
-    /// Receives a move or a commit before it is carried out, so that the update of `.git` can start.
-    pub announcer: Option<&'a weir_gitdir::Announcer>,
+    /// Receives a move before its files are written, so that the update of `.git` can start.
+    pub announce_move: Option<&'a (dyn Fn(weir_gitdir::TreeMove) + Sync)>,
     /// Receives the duration of each stage.
     pub timings: Option<&'a StageTimings>,
 }
@@ -79,7 +79,7 @@ impl<'a> TreeContext<'a> {
             progress: None,
             warnings: None,
             written_files: None,
-            announcer: None,
+            announce_move: None,
             timings: None,
         }
     }

@@ -1,7 +1,6 @@
 //! The part of an update that needs no file of the working tree. It runs while the command writes those
 //! (journal/design/git-update-overlap.md).
 
-use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 
 use foldhash::HashSet;
@@ -12,7 +11,6 @@ use super::GitDirectory;
 use crate::barrier::GuardedFile;
 use crate::index::Index;
 use crate::index_diff::{DetachedIndexDiff, IndexDiff};
-use crate::index_prediction::{MAX_DRAFT_FILE_COUNT, write_commit_draft};
 use crate::index_update::{MountedStats, list_new_files};
 use crate::input::run_beside;
 use crate::pack_set::PackSet;
@@ -40,29 +38,6 @@ impl TreeMove {
             return Ok(self.changes.clone());
         }
         Ok(history.diff(id, Some(self.new_id))?.into())
-    }
-}
-
-enum Announcement {
-    Move(TreeMove),
-    Commit(Vec<Vec<u8>>),
-}
-
-/// Tells [`GitDirectory::prepare_update`] what a command is about to do. Only its first announcement counts.
-pub struct Announcer(mpsc::Sender<Announcement>);
-
-impl Announcer {
-    /// Precedes the writes of the files of `tree_move`.
-    pub fn announce_move(&self, tree_move: TreeMove) {
-        let _ = self.0.send(Announcement::Move(tree_move));
-    }
-
-    /// Precedes the fsyncs of a commit of all changes in the working tree, which are the sorted `changes`.
-    pub fn announce_commit(&self, changes: &[Change]) {
-        if changes.len() <= MAX_DRAFT_FILE_COUNT {
-            let paths = changes.iter().map(|change| change.path.clone());
-            let _ = self.0.send(Announcement::Commit(paths.collect()));
-        }
     }
 }
 
@@ -94,18 +69,17 @@ impl PreparedTrees {
 }
 
 impl GitDirectory {
-    /// Runs `operation`. Meanwhile it reads the index that the pending update needs, and writes the objects of a move,
-    /// or the index entries of a commit in `tree_root`, that `operation` announces. Pass the second result to [`Self::keep_prepared_update`].
+    /// Runs `operation`. Meanwhile it reads the index that the pending update needs, and writes the objects of the first
+    /// move that `operation` passes to its argument. Pass the second result to [`Self::keep_prepared_update`].
     ///
     /// `read_mounted_stats` is as in [`crate::Target`], and is called after `operation`.
     pub fn prepare_update<T>(
         &self,
         (history, shared_packs): (&History, &Arc<SharedPacks>),
-        tree_root: &Path,
         read_mounted_stats: &StatReader<'_>,
-        operation: impl FnOnce(&Announcer) -> T,
+        operation: impl FnOnce(&(dyn Fn(TreeMove) + Sync)) -> T,
     ) -> (T, PreparedUpdate) {
-        let (sender, receiver) = mpsc::channel();
+        let (sender, receiver) = mpsc::channel::<TreeMove>();
         let changes = &OnceLock::new();
         let barrier = (self.barrier.as_ref()).filter(|_| self.prepared_trees.is_none());
         let index_path =
@@ -118,14 +92,7 @@ impl GitDirectory {
                 }
                 let is_new = self.record.position.is_none() && self.record.commits.is_empty();
                 let is_migrated = is_new || self.record.version == RECORD_VERSION;
-                let announcement = receiver.recv().ok().filter(|_| is_migrated);
-                if let Some(Announcement::Commit(paths)) = &announcement
-                    && let Some(index) = self.old_index.index.as_ref().or(index.as_ref())
-                    && let Err(error) = write_commit_draft(&self.files, tree_root, index, paths)
-                {
-                    tracing::debug!(%error, "cannot write a draft of git's index");
-                }
-                let Some(Announcement::Move(tree_move)) = announcement else {
+                let Some(tree_move) = receiver.recv().ok().filter(|_| is_migrated) else {
                     return Ok(PreparedUpdate { index, trees: None });
                 };
                 if is_new && index.is_none() {
@@ -144,7 +111,8 @@ impl GitDirectory {
             }
         });
         let run_operation = move || {
-            let output = operation(&Announcer(sender));
+            let output = operation(&|tree_move| drop(sender.send(tree_move)));
+            drop(sender);
             let mounted_stats = changes.get().map(|changes| {
                 let files = list_new_files(changes).into_iter();
                 read_mounted_stats(&Vec::from_iter(files.map(|(path, _)| path)))

@@ -23,34 +23,16 @@ const WRITE_BYTES: usize = 256 << 10;
 enum Segment {
     /// A range of the old index.
     Old(Range<usize>),
-    /// A range of [`EncodedEntries::new_bytes`].
+    /// A range of [`SplicedIndex::new_bytes`].
     New(Range<usize>),
-}
-
-/// The bytes of a [`SplicedIndex`].
-pub(super) struct EncodedEntries {
-    /// The header, and then the entries of the replacements.
-    new_bytes: Vec<u8>,
-    segments: Vec<Segment>,
-}
-
-impl EncodedEntries {
-    /// No part is empty.
-    pub(super) fn iterate_parts<'a>(
-        &'a self,
-        old_index: &'a Index,
-    ) -> impl Iterator<Item = &'a [u8]> {
-        self.segments.iter().map(|segment| match segment {
-            Segment::Old(range) => &old_index.content[range.clone()],
-            Segment::New(range) => &self.new_bytes[range.clone()],
-        })
-    }
 }
 
 /// The header and the entries of an index.
 pub(crate) struct SplicedIndex<'a> {
     pub old_index: &'a Index,
-    pub(super) entries: EncodedEntries,
+    /// The header, and then the entries of the replacements.
+    new_bytes: Vec<u8>,
+    segments: Vec<Segment>,
     entry_count: usize,
     byte_count: usize,
     /// Where each block of [`ENTRIES_PER_BLOCK`] starts.
@@ -81,10 +63,8 @@ impl Index {
         let change_times = replacements.iter().map(|row| row.stat.ctime.secs);
         let mut new = SplicedIndex {
             old_index: self,
-            entries: EncodedEntries {
-                new_bytes,
-                segments: vec![Segment::New(0..HEADER_BYTES)],
-            },
+            new_bytes,
+            segments: vec![Segment::New(0..HEADER_BYTES)],
             entry_count: 0,
             byte_count: HEADER_BYTES,
             block_offsets: Vec::new(),
@@ -105,9 +85,8 @@ impl Index {
             }
         }
         new.add_old_entries(next_index..self.get_entry_count());
-        let header = &mut new.entries.new_bytes[..HEADER_BYTES];
-        header[7] = 2 + u8::from(new.has_extended_flags);
-        header[8..].copy_from_slice(&(new.entry_count as u32).to_be_bytes());
+        new.new_bytes[7] = 2 + u8::from(new.has_extended_flags);
+        new.new_bytes[8..HEADER_BYTES].copy_from_slice(&(new.entry_count as u32).to_be_bytes());
         new
     }
 }
@@ -128,15 +107,11 @@ impl<'a> SplicedIndex<'a> {
         if entry.is_ignore_file() {
             self.ignore_files.push((path, entry.get_file().id));
         }
-        let EncodedEntries {
-            new_bytes,
-            segments,
-        } = &mut self.entries;
-        let start = new_bytes.len();
-        new_bytes.extend(entry.0);
-        match segments.last_mut() {
-            Some(Segment::New(range)) => range.end = new_bytes.len(),
-            _ => segments.push(Segment::New(start..new_bytes.len())),
+        let start = self.new_bytes.len();
+        self.new_bytes.extend(entry.0);
+        match self.segments.last_mut() {
+            Some(Segment::New(range)) => range.end = self.new_bytes.len(),
+            _ => (self.segments).push(Segment::New(start..self.new_bytes.len())),
         }
         self.entry_count += 1;
         self.byte_count += entry.0.len();
@@ -160,13 +135,16 @@ impl<'a> SplicedIndex<'a> {
             let entry = old.get_entry(index);
             (self.ignore_files).push((entry.get_path(), entry.get_file().id));
         }
-        self.entries.segments.push(Segment::Old(start..end));
+        self.segments.push(Segment::Old(start..end));
         self.entry_count += range.len();
         self.byte_count += end - start;
     }
 
     fn iterate_parts(&self) -> impl Iterator<Item = &[u8]> {
-        self.entries.iterate_parts(self.old_index)
+        self.segments.iter().map(|segment| match segment {
+            Segment::Old(range) => &self.old_index.content[range.clone()],
+            Segment::New(range) => &self.new_bytes[range.clone()],
+        })
     }
 
     /// Returns a copy without extensions, unless an entry has an invalid mode.
@@ -232,41 +210,23 @@ impl<'a> SplicedIndex<'a> {
         write_slices(&mut slices)
     }
 
-    /// Runs `work` and writes the entries to the empty `file`, while another thread hashes them.
-    pub(super) fn write_and_hash_entries<T>(
-        &self,
-        file: &File,
-        work: impl FnOnce() -> T,
-    ) -> io::Result<(Sha1, T)> {
-        let ((output, result), hasher) = run_concurrently(
-            || (work(), self.write_entries(file)),
-            || self.iterate_parts().fold(Sha1::new(), Sha1::chain_update),
-        );
-        result.map(|()| (hasher, output))
-    }
-
-    /// Appends `extensions` and the checksum to the entries, which `file` and `hasher` have.
+    /// Writes the index to the empty `file`. Another thread hashes the entries while this one writes them and runs
+    /// `build_extensions`.
     ///
     /// The checksum keeps a concurrent `git status` from putting back the index that it read earlier.
-    pub(super) fn write_suffix(
-        &self,
-        file: &File,
-        hasher: Sha1,
-        extensions: Vec<Extension>,
-    ) -> io::Result<()> {
-        let mut suffix = self.encode_extensions(extensions);
-        suffix.extend(hasher.chain_update(&suffix).finalize());
-        file.write_all_at(&suffix, self.byte_count as u64)
-    }
-
-    /// Writes the index to the empty `file`. `build_extensions` runs while the entries are hashed.
     pub(crate) fn write_to(
         &self,
         file: &File,
         build_extensions: impl FnOnce() -> Result<Vec<Extension>>,
     ) -> Result<()> {
-        let (hasher, extensions) = self.write_and_hash_entries(file, build_extensions)?;
-        Ok(self.write_suffix(file, hasher, extensions?)?)
+        let ((extensions, result), hasher) = run_concurrently(
+            || (build_extensions(), self.write_entries(file)),
+            || self.iterate_parts().fold(Sha1::new(), Sha1::chain_update),
+        );
+        result?;
+        let mut suffix = self.encode_extensions(extensions?);
+        suffix.extend(hasher.chain_update(&suffix).finalize());
+        Ok(file.write_all_at(&suffix, self.byte_count as u64)?)
     }
 }
 

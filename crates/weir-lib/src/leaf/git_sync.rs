@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use weir_format::{Id, escape_path};
 use weir_gitdir::settings::find_submodule_repository;
-use weir_gitdir::{Announcer, GitDirectory, GitState, IndexState, StateUse};
+use weir_gitdir::{GitDirectory, GitState, IndexState, StateUse, TreeMove};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::{allow_absence, sync_directory};
 use weir_worktree::mount::{is_git_directory_absent, is_mounted_tree, mount_git_directory};
@@ -163,11 +163,11 @@ pub(super) fn run_synchronized<T>(
         )?);
     }
     let written_files = parking_lot::Mutex::default();
-    let run_operation = |announcer: Option<&Announcer>| {
+    let run_operation = |announce_move: Option<&(dyn Fn(TreeMove) + Sync)>| {
         let result = operation(weir_worktree::TreeContext {
             git: git.as_ref(),
             written_files: Some(&written_files),
-            announcer,
+            announce_move,
             ..tree_context
         });
         if access.changes_tree() {
@@ -180,8 +180,8 @@ pub(super) fn run_synchronized<T>(
             let sources = (tree_context.history, &session.leaf.git_packs.shared);
             let read_stats = |paths: &[&[u8]]| read_mounted_stats(tree, paths, session.leaf);
             let ((result, end_time), prepared) =
-                directory.prepare_update(sources, session.tree_root, &read_stats, |announcer| {
-                    (run_operation(Some(announcer)), Instant::now())
+                directory.prepare_update(sources, &read_stats, |announce_move| {
+                    (run_operation(Some(announce_move)), Instant::now())
                 });
             if let Some(timings) = tree_context.timings {
                 timings.add_duration("git", end_time.elapsed());

@@ -135,12 +135,6 @@ pub(crate) fn commit(
         is_unchanged && allowed.contains(path)
     })?;
     check_is_not_empty(tree, changes.len() + submodule_changes.len())?;
-    if let Some(announcer) = context.announcer
-        && request.paths.is_empty()
-        && tree.state().merge.is_none()
-    {
-        announcer.announce_commit(&changes);
-    }
     let entries = changes.iter().map(Change::to_entry);
     if header.parents.len() > 1 {
         let is_protected = (context.is_protected)(&header.branch);

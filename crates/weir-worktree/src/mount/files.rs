@@ -139,11 +139,11 @@ impl TreeKind for MountedFiles {
         }
         let files = context.history.load_tree(id)?;
         let build_index = || {
-            let Some(announcer) = context.announcer else {
+            let Some(announce_move) = context.announce_move else {
                 return Index::from_tree(files);
             };
             let changes: Arc<[Change]> = Tree::default().diff(&files).into();
-            announcer.announce_move(weir_gitdir::TreeMove {
+            announce_move(weir_gitdir::TreeMove {
                 old_id: None,
                 new_id: id,
                 unstored_manifest: None,

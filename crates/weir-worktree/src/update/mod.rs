@@ -186,12 +186,12 @@ pub(crate) fn apply_update(
         Ok((plan, prefetched))
     })?;
 
-    if let Some(announcer) = context.announcer
+    if let Some(announce_move) = context.announce_move
         && let Some(new_id) = update.state.id
         && let merged_ids = list_new_merge_parents(tree, &update)
         && (update.state.id != tree.state().id || !merged_ids.is_empty())
     {
-        announcer.announce_move(weir_gitdir::TreeMove {
+        announce_move(weir_gitdir::TreeMove {
             old_id: tree.state().id,
             new_id,
             unstored_manifest: update.new_manifest.cloned(),

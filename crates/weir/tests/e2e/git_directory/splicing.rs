@@ -127,30 +127,6 @@ fn index_is_exact_after_any_sequence_of_checkouts_and_commits() {
 }
 
 #[test]
-fn commit_publishes_the_index_that_it_wrote_during_its_fsyncs() {
-    let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    let cluster = Cluster::start(2);
-    let options = [&["--no-daemon"][..], &[], &["--mount"]];
-    for (index, options) in options[..2 + usize::from(can_mount_trees())]
-        .iter()
-        .enumerate()
-    {
-        let name = format!("agent-{index}");
-        let agent = cluster.clone_agent(&name, options);
-        // An update that does not use its draft fails.
-        fs::create_dir(agent.directory.join(".git/weir/next-index")).unwrap();
-        for step in 0..8 {
-            edit_randomly(&agent, random);
-            agent.write_file("step", step.to_string());
-            agent.run_json(&["commit", "-m", "Edit", "--branch", &name]);
-            // A file that was written again with its old content has new stat data, as in git.
-            agent.run_git("-c core.fsmonitor=false update-index --refresh");
-            assert_index_is_exact(&agent, &format!("{options:?}, step {step}"));
-        }
-    }
-}
-
-#[test]
 fn index_of_a_pending_merge_has_exactly_the_right_cached_trees() {
     let seed_count = std::env::var("WEIR_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
     for seed in 0..2 * seed_count {
