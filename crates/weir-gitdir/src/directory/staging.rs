@@ -12,7 +12,7 @@ use crate::index_state::{IndexVersion, find_unfinished_command};
 use crate::record::Record;
 use crate::refs::{read_pseudoref, read_squashed_commit};
 use crate::resets::{list_stashed_files, list_untracked_stashed_paths};
-use crate::{IndexState, Result, WrittenFiles};
+use crate::{IndexState, Position, Result, WrittenFiles};
 
 impl GitDirectory {
     /// Makes [`Self::get_index_state`] current. The result is kept on disk if `is_durable`, since a pending update
@@ -144,13 +144,22 @@ impl GitDirectory {
             file.is_suspended = is_merged(&path.0);
             file.is_suspended || uncommitted_paths.binary_search(&path.0).is_err()
         });
-        if index == self.record.index {
-            return Ok(());
+        if index != self.record.index {
+            self.save_record(Record {
+                index,
+                ..self.record.clone()
+            })?;
         }
-        self.save_record(Record {
-            index,
-            ..self.record.clone()
-        })
+        self.has_reset_index_state = true;
+        Ok(())
+    }
+
+    /// Whether an update to `position` would stage added files of another position, since no
+    /// [`Self::reset_index_state`] has succeeded.
+    pub fn has_outdated_added_files(&self, position: &Position) -> bool {
+        !self.has_reset_index_state
+            && !self.record.index.added_files.is_empty()
+            && self.get_position() != Some(position)
     }
 
     /// Returns the paths of the [`IndexState::added_files`] that git's `HEAD` or `MERGE_HEAD` has too.

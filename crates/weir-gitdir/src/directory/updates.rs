@@ -25,6 +25,7 @@ impl GitDirectory {
             .barrier
             .take()
             .expect("`invalidate` must precede `update`");
+        self.has_reset_index_state = false;
         barrier.start_update()?;
         barrier.defer_release(RECORD_FILE);
         let (files, mut record) = (&self.files.clone(), self.record.clone());

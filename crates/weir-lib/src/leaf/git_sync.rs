@@ -291,7 +291,7 @@ fn build_git_state<'a>(
 }
 
 /// Forgets what git's index said about the previous position. Its flags stay, and so do its uncommitted ignored files.
-fn reset_index_state(
+pub(super) fn reset_index_state(
     directory: &mut GitDirectory,
     access: TreeAccess,
     tree: &WorkingTree,

@@ -15,7 +15,7 @@ use weir_sync::{NodeState, Request, Response};
 use weir_worktree::mount::MountedStat;
 use weir_worktree::{TreeState, WorkingTree};
 
-use super::git_sync::invalidate_git_directory;
+use super::git_sync::{TreeAccess, invalidate_git_directory, reset_index_state};
 use super::{Leaf, OutboxSink, Session};
 use crate::operations::reclone::list_latest_writes;
 use crate::operations::{DEFAULT_BRANCH, build_leaf_query_config};
@@ -174,7 +174,7 @@ pub(super) fn read_mounted_stats(
 }
 
 fn run_update(
-    directory: GitDirectory,
+    mut directory: GitDirectory,
     command_session: &Session,
     fetch_timeout: Duration,
 ) -> ApiResult<GitDirectory> {
@@ -185,7 +185,19 @@ fn run_update(
     let saved_state = session.load_saved_state()?;
     let (history, sink) = (leaf.queries.history(), OutboxSink::new(leaf));
     let tree = leaf.trees.open_tree(tree_root)?;
-    let state = tree.get_state(weir_worktree::TreeContext::new(history, &sink))?;
+    let tree_context = weir_worktree::TreeContext::new(history, &sink);
+    let state = tree.get_state(tree_context)?;
+    let position = build_position(&state);
+    // The command that moved the tree may have failed before it did this.
+    if directory.has_outdated_added_files(&position) {
+        reset_index_state(
+            &mut directory,
+            TreeAccess::Read,
+            &tree,
+            tree_context,
+            &session,
+        )?;
+    }
     let merges = state.merge.iter();
     let ref_version = read_ref_version(&state.branch, leaf)?;
     let tags = weir_sync::list_tags(leaf.node.store())?;
@@ -204,7 +216,6 @@ fn run_update(
     let verified_tips = LazyLock::new(|| VerifiedTips::load(&session));
     let current_tip = LazyLock::new(|| find_current_main_tip(deadline, leaf));
     let was_refused = AtomicBool::new(false);
-    let position = build_position(&state);
     let target = Target {
         pick,
         is_unpushed: &|id, other_id| {

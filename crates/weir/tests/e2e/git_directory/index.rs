@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project, start_task};
-use crate::support::{Agent, Cluster, can_mount_trees, collect_field};
+use crate::support::{Agent, Cluster, CommandExt, can_mount_trees, collect_field};
 
 fn list_committed_paths(agent: &Agent) -> Vec<String> {
     collect_field(&agent.run_json(&["files", "HEAD"])["files"], "path")
@@ -587,4 +587,43 @@ fn forced_checkout_deletes_the_new_files_of_a_conflicted_git_command() {
         alice.run_json(&["checkout", "task", "--force"]);
         assert!(!alice.directory.join("new").exists(), "{command_line}");
     }
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_an_abort_unstages_the_merge_after_a_failed_write_of_the_git_record() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("file", "base");
+    let base_id = agent.commit_and_push("Base");
+    agent.write_file("file", "other");
+    agent.write_file("added", "other");
+    agent.run_json(&["commit", "-m", "Other", "--branch", "other"]);
+    agent.run_json(&["checkout", &base_id, "--new-branch", "task"]);
+    agent.write_file("file", "task");
+    agent.run_json(&["commit", "-m", "Task"]);
+    assert_eq!(agent.run(&["merge", "other"]).exit_status, Some(3));
+    agent.run_json(&["status"]);
+    // The record is written to this file first.
+    let record_path = agent.directory.join(".git/weir/new-file");
+    let trace_path = cluster.get_root().join("trace");
+    let command = agent.build_command(&["merge", "--abort"]);
+    let variables = command
+        .get_envs()
+        .filter_map(|(name, value)| Some((name, value?)));
+    std::process::Command::new("strace")
+        .args(["-e", "inject=fdatasync:error=EIO:when=1", "-f", "-o"])
+        .arg(&trace_path)
+        .arg("-P")
+        .arg(record_path)
+        .arg(command.get_program())
+        .args(command.get_args())
+        .envs(variables)
+        .current_dir(&agent.directory)
+        .run()
+        .expect_success();
+    let trace = std::fs::read_to_string(trace_path).unwrap();
+    assert!(trace.contains("(INJECTED)"), "{trace}");
+    agent.run_json(&["status"]);
+    assert_eq!(agent.run_git("status --porcelain"), "");
 }
