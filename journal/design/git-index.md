@@ -154,7 +154,7 @@ lookups in the tree's own index, the comparisons at about 80 ms, and the commit'
 ## A draft of a commit's index
 
 The sender's `.git` took 25 ms in the fleet, for three files. In a timeline of one update on two cores, the entries were known after 5 ms, and hashing and writing them took 6 to 7 more.
-The commit before it mostly waits for fsyncs. All figures of this and the next section are for 60,000 files in a sandbox's tree, on a host with a load average of 50 to 300.
+The commit before it mostly waits for fsyncs. The figures of this and the next section are for 60,000 files in a sandbox's tree, on a host with a load average of 50 to 300 unless they say otherwise.
 
 | Option | Measured | Verdict |
 |---|---|---|
@@ -165,23 +165,22 @@ The commit before it mostly waits for fsyncs. All figures of this and the next s
 | Cheaper pages; ms of CPU for 7 MB, median of 11 | Writes of 256 kB 2.4, of 1 MB 2.3, after freeing the old file 2.4, after `fallocate` 2.1, `copy_file_range` 3.2, over existing pages 1.1 | No. Only the last gains, and it is unsafe after a power loss |
 | Keeping each tree's index in memory | Not built. It would save a read of 2 ms beside the command, for a copy and 7 MB a tree | No |
 | Answering before the index is written | Not built. git could be held at the served configuration file, but `tar` and a library's open handle could not | No |
-| **Writing the entries during the commit's fsyncs** | Below | Chosen |
+| Writing the entries during the commit's fsyncs | Below | Built in 38007408, and removed |
 
-The store does not show a commit before its fsync, so the thread that reads the old index predicts the entries from the files: at most 32, with 1 MB in all. It splices, writes and hashes them.
-The update computes the real entries as before, and continues the draft only if every byte is equal. So a wrong prediction costs time, and no rule about stat data exists twice.
-A partial commit and the commit of a merge get no draft. The wait for an unfinished one counts in the stage `tree_git`.
+The store does not show a commit before its fsync, so the thread that reads the old index predicted the entries from the files: at most 32, with 1 MB in all. It spliced, wrote and hashed them.
+The update computed the real entries as before, and continued that draft only if every byte was equal. All 40 commits of one run used theirs, and the index was complete 5.4 to 5.9 ms into the update instead of 11.4 to 11.6.
 
-All 40 commits of one run used their draft, and the index was complete 5.4 to 5.9 ms into the update instead of 11.4 to 11.6. These are ms in three runs of 50 handoffs, in which one build alternated with and without drafts:
+**The guess was that this shortens the commit. It mostly moved time out of the stage `git`.** These are ms at p50 in three runs each:
 
-| | Without | With |
-|---|---|---|
-| The commit's stages `git` and `tree_git`, p50 | 14.5, 18.2, 31.8 | 11.9, 14.1, 24.6 |
-| The same, p10 | 10.3, 11.6, 15.1 | 8.5, 8.7, 10.2 |
-| The whole `commit --push`, p50 | 44, 118, 83 | 45, 96, 97 |
-| The same, p10 | 25.1, 37.6, 43.5 | 24.4, 29.8, 30.7 |
+| Runs | Measure | Without | With |
+|---|---|---|---|
+| 50 handoffs, alternating within a run, at a load average of 30 to 60 | The stages `git` and `tree_git` | 15.2, 11.3, 16.5 | 10.3, 9.1, 12.6 |
+| | The whole `commit --push` | 31.4, 24.5, 36.1 | 31.0, 23.6, 35.4 |
+| `working-loop git-directory` on an idle machine, whose host delayed the second column's runs more | The stage `git` | 10.7, 9.7, 11.3 | 9.7, 7.3, 6.3 |
+| | The whole command | 35.5, 33.3, 37.8 | 57.7, 38.6, 36.5 |
 
-The gain is less than the index's, since the two rounds of fsyncs of the refs now end the update. It saves no CPU time.
-A checkout has no draft: its stat data exists only when its files do, and the rest of its update already needs the second core.
+A draft saves no CPU time, and its threads [probably took the commit's own core](#where-a-new-thread-runs). It also [read files through a symlink](../bugs/git-directory/commit-reads-through-symlink.md).
+It may gain on a disk with slow fsyncs, which was not measured apart from a saturated one.
 
 ## The disk waits of an update
 
@@ -195,15 +194,27 @@ A checkout has no draft: its stat data exists only when its files do, and the re
 `packed-refs` is still synced after the record's rename. Without a journal, that fsync is what writes the rename before those of the refs.
 The placeholders' fsync of 1 to 1.4 ms could run beside the command's scan. That was not built, since every write of a tree's journal would have to wait for it.
 
-**Two threads were often no faster than one.** On the busy host a new thread started on its parent's core in 67 of 72 trials, although the other permitted core was idle: 3.5 and 3.9 ms of work took 7.5.
-So hashing and writing took their sum there.
+## Where a new thread runs
+
+**The guess was that two threads use two cores.** In a C program that may use two of 32 cores, a new thread started on its parent's core in 77 of 84 trials, on an idle virtual machine.
+3.5 and 3.9 ms of work then mostly took 7.5. An update's hashing and writing take their sum too, 6 to 7 ms. A machine with only two cores was not tried.
+
+If the parent excludes its own core from the thread's affinity and restores that at once, the program takes 4.0 to 4.1 ms. A preloaded library did that for every thread of the daemon and the mount's server.
+These are ms at p50 in three runs of 35 handoffs, without drafts; the host was busy in the second:
+
+| | As built | With that library |
+|---|---|---|
+| `commit --push` of three files | 21.8, 31.1, 23.5 | 19.7, 35.5, 19.8 |
+| Its checkout | 20.3, 42.9, 21.2 | 18.8, 37.9, 18.8 |
+
+It is not in the product, since it is not known what it costs when the other core is busy. A draft added no gain to it.
 
 ## What remains
 
 | Cost | ms | What stands in the way |
 |---|---|---|
 | Every update: hashing 5.6, writing 3.7, reading 2.5, the untracked cache 0.8 | About 13 of CPU | The index is one file of 7 MB. libgit2 and dulwich read no split index, and verify the checksum |
-| A commit with a draft, whose target is 5 ms | 8.5 at p10 | The placeholders' fsync, 3 ms until the refs are known, and two rounds of fsyncs. They make git fail instead of showing an old position after a power loss |
+| A commit of three files, whose target is 5 ms | About 10 | That index, and beside or before it three rounds of fsyncs, which keep a power loss from showing git an old position |
 | 4,800 files: 3,000 trees, each read, hashed, packed and compared | About 35 | A leaf's trees check out different fork points, so they have few new trees in common. Packing the trees of `main`'s tips in the background would take them off the handoff, but costs more CPU in all |
 | 4,800 files: stat data | About 28 | The mount's server asks the daemon for each new file's length, and that reads the store |
 | A new tree: 60,000 stat data 95, the difference from the empty tree 29, comparing and splicing 38 | About 200 | Stat data is each tree's own, so a template index could replace only the second and the third. Shared tree objects would save 29 ms of CPU beside the stat data. Neither was built |
