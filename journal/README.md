@@ -52,6 +52,9 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [fsmonitor](design/fsmonitor.md) | git's fsmonitor hook |
 | [untracked-cache](design/untracked-cache.md) | Why only a mounted tree gives git an untracked cache, and how its server decides |
 | [twelve-thousand-agents](design/twelve-thousand-agents.md) | The hubs' capacity with 12,000 agents, and the hard cases of old tasks |
+| [full-size-0.7.0](design/full-size-0.7.0.md) | 3,000, 12,000 and 30,000 agents after the speed work, and what stands in the way |
+| [merging-into-a-task](design/merging-into-a-task.md) | What a merge of `main`, its resolution and a small commit cost a task |
+| [git-update-overlap](design/git-update-overlap.md) | git's trees are written while a checkout writes its files |
 | [finding-damage](design/finding-damage.md) | Damage that nobody was told of |
 | [fleet-on-machines](design/fleet-on-machines.md) | The fleet workload on real machines |
 | [where-the-time-goes](design/where-the-time-goes.md) | A handoff at full size: its limit, its phases, and why the slowest are slow |

@@ -156,3 +156,5 @@ The workload gives a machine 6.5 searches a minute whatever it completes, so bel
 Between the other machines, the handoff took 207 ms at p50 and 798 at p99.
 
 So the bottleneck of the tail is a search's CPU time through FUSE, 48 µs for each file against 15 for plain ones. Until that falls, a machine needs about a core of slack.
+
+[The fourth table](full-size-0.7.0.md#3000-agents) is of 0.7.0.
