@@ -1,6 +1,6 @@
 # A slow hub missed the 60 s because of the minimum rate, or of its first slow flush
 
-**Found by** an audit (a model). Both cases had been filed as limits, and their tests had been changed to require the miss.
+**Found by** an audit (a model). Both cases had been filed as limits, and their tests had been changed to require the miss. **Both are open:** two attempts to fix them were undone.
 
 ## The minimum rate
 
@@ -30,39 +30,38 @@ With flushes of 25 s and pushes of 5 MB a second for 24 s, in virtual time:
 
 **Cost.** A hub with a hung disk delays pushes until 30 s after the hang, if they add up to 32 MiB by then. It holds up to 48 MiB of each peer's small batches in memory, instead of 24.
 
-## Both limits were replaced
+## Both limits were undone
 
 Their costs broke the promise of 0.6.0 that pushes keep about 40 a second, and that a hung hub slows nothing. A tester (a model) showed each on three real hubs, with links of 20 kB a second and with a frozen file system.
 In a large fleet, one slow hub would have stopped all the others. No limit can keep both promises: for 24 s a slow flush looks the same as a hung one, and a link of 20 kB a second cannot carry 40 pushes.
 
-**Fix.** The limits are those of 0.6.0 again. A hub samples, once a second, the vector of small streams that two of its peers hold. If it has lacked one for 55 s, it becomes `recovering`, which 0.6.0's hubs and leaves already understand.
-It then answers no query, and nobody slows down for it. The larger window and flush above remain.
+167ac2e1 restored the limits of 0.6.0, and its parent has the code. The larger window and flush above remain.
 
-| Case | Handling |
-|---|---|
-| Acknowledgements need the hub | It serves whenever fewer than two peers can confirm. Pushes then wait for it anyway |
-| The whole cluster is overloaded | It stops only while two peers hold that vector and its own of that time, so the hubs cannot all stop at once |
-| On a slow link, the peers' vectors wait behind their batches | The first version dated a vector by its arrival, and still served after 55 s at 20 kB a second. The shortest round trip of the lag probes now counts too |
-| The threshold | At 45 s, a hub on links just above the minimum rates stopped serving, in `a_slow_hub_acknowledges_pushes_without_reading_a_full_window_first` |
+## Stopping the slow hub was undone too
 
-**The first version, 167ac2e1, stopped the wrong hubs.** A tester (a model) showed both cases on real hubs. `only_hubs_that_lack_small_batches_stop_serving` failed with it.
+In the second attempt, a hub that had lacked for 55 s what two peers held became `recovering`, and so answered no query. The code is `hub/staleness.rs` in 167ac2e1, and its revision in 0c7adfb7.
+Two testers (models) in turn broke it on real hubs. No data was lost. The causes are from reading the code.
 
-| Case | Cause | Now |
+| Version | What happened | Cause |
 |---|---|---|
-| A hub that lacked nothing stopped, and the slow one served. With three hubs, pushes then failed on all | It took the second shortest round trip for its own lag, which includes its own queue to a slow peer. It trusted the peers' flags of lag | The shortest counts, and the peers' vectors decide |
-| One upload of 30 MB in each of two sites stopped four of six hubs | Bulk batches counted | They do not, so a hub that lacks only those still answers after 60 s, as in 0.6.0 |
+| 167ac2e1 | A hub that lacked nothing stopped, and the slow one served. With three hubs, pushes then failed on all, in 4 of 6 runs | It took a round trip for its own lag, and that includes its own queue to a slow peer |
+| 167ac2e1 | With no fault, one upload of 30 MB in each of two sites stopped up to four of six hubs | Bulk batches counted |
+| 0c7adfb7 | A hub that lacked nothing stopped for 5 to 21 s once its outgoing backlog had drained, in 3 of 3 runs | The last round trip still exceeded 55 s |
+| 0c7adfb7 | The slow hub stopped, or stayed stopped, beside a paused peer, and no push succeeded, in 4 of 4 runs. In 0.6.0 those pushes timed out too | The paused peer's old reports kept arriving |
+| 0c7adfb7 | The slow hub entered and left `recovering` ten times a second | Entering and leaving compared the peers with different samples |
+| 0c7adfb7 | With unequal links or a paused peer, the slow hub answered 404 for an acknowledged push in 227, 18, 277 and 0 of 277 reads | Late reports made a current peer look stale |
 
-**Cost.** The slow hub's own store can again need over 60 s, as in 0.6.0. A recovering hub has not converged, so `a_hub_that_is_slower_than_the_minimum_rate_converges` and
-`a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected to fail again. Another requires, in the second case, that the hub shows every manifest or is recovering at 60 s, and that it then serves with all of them.
+**Why it failed.** The hub judged itself by reports that wait behind the very batches that it lacks. So it could tell neither its own lag from a peer's, nor a working peer from a paused one.
+The rule stopped healthy hubs, which 0.6.0 never does, and often left the slow one serving. The peers know of the lag at once. A third attempt needs a way for them to say so that no batch delays.
 
 ## Left
 
-**Behind very slow links, a hub learns of its lag late,** since its peers' vectors wait behind their batches. On real hubs with links of 25 kB a second, the slow hubs still answered 404 for a push of 62 s earlier, in both cases tried.
-Accepting the vector of the one peer whose reports are recent stopped the hub in one of three such runs, and was not kept. The peers know of the lag at once, and need a way to say so that no batch delays.
-`a_hub_stops_serving_although_the_reports_of_one_peer_wait_behind_batches` is expected to fail.
+As in 0.6.0, a hub that is slower than the minimum rate keeps serving, and can miss the 60 s. So can one under heavy load during its first slow flush, or whose flushes take over 30 s.
+A hub that is slow while it recovers can miss them too. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
 
-A hub that is slow while it recovers, or whose flushes take over 30 s, still needs over 60 s to store everything. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
-`a_slow_hub_converges_after_load_during_its_recovery` is expected to fail, as is `a_hub_whose_flushes_exceed_half_a_minute_converges`.
+**Tests.** `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` and `a_hung_hub_delays_no_push_under_heavy_load` failed with the first attempt. These assert convergence within 60 s, and are expected to fail:
 
-**Tests.** `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` and `a_hung_hub_delays_no_push_under_heavy_load` failed with the first fix.
-`a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush` and the two tests of `a_stale_hub` fail if no hub becomes stale.
+- `a_hub_that_is_slower_than_the_minimum_rate_converges`
+- `a_hub_converges_after_heavy_load_during_its_first_slow_flush`
+- `a_hub_whose_flushes_exceed_half_a_minute_converges`
+- `a_slow_hub_converges_after_load_during_its_recovery`

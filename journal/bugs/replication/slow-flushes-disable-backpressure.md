@@ -18,4 +18,4 @@ With flushes over 30 s no limit helps: the last push waits for the running flush
 **Tests.** `a_hub_whose_flushes_exceed_the_stall_timeout_converges`, `the_limit_ends_when_a_hub_with_slow_flushes_hangs` and `a_hub_stores_the_backlog_of_one_slow_flush_in_few_flushes` failed before.
 `a_single_slow_flush_delays_no_push` guards against a needless limit.
 
-The first slow flush [was fixed later](minimum-rate-outruns-slow-hub.md).
+The first slow flush [was partly fixed later](minimum-rate-outruns-slow-hub.md).

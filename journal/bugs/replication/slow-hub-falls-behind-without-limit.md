@@ -41,4 +41,4 @@ A replaced disk would slow the cluster for the whole copy, for a hub that answer
 
 **Tests.** `crates/weir-sync/tests/protocol/backpressure.rs`. Six failed with the limit disabled. Three others check that a dead, paused, cut off, hung, full or empty hub delays no push.
 
-The minimum rate [was lowered later](minimum-rate-outruns-slow-hub.md).
+The minimum rate [was lowered later, and then restored](minimum-rate-outruns-slow-hub.md).

@@ -70,7 +70,7 @@ An audit (a model) listed these. A second model, which wrote none of them, read 
 | 787ddd6b: the history checker calls `msync` before it unmaps | It hid a hang of the product | The call is gone (471dbfd7) |
 | 5893d77b: its agents use a descriptor of a mounted tree, not its path | It hid the empty directory during a remount | They use the path again (6779309c) |
 | 65b0b23b: the simulator waives liveness after a dead leader's demotion | It hid [a stall](../landing/demoted-voter-cannot-vote.md) | The waiver is gone. The seed no longer reaches the case, so a scripted test is the expected failure. The older waiver, for a hub that dies while the others lack a majority, still covers most such runs |
-| 7ab55067: eight expected failures became passing tests | The two of rollbacks are fair. Six required a broken promise | All six assert the promise again. [Two now pass](../replication/minimum-rate-outruns-slow-hub.md), and four are expected failures |
+| 7ab55067: eight expected failures became passing tests | The two of rollbacks are fair. Six required a broken promise | All six assert the promise again. Two passed [until their fix was undone](../replication/minimum-rate-outruns-slow-hub.md), and four stayed expected failures |
 | 280c12b4, 407b6086: commands pass `-C`, and "cannot enter directory" is retryable | They hid failures in a replaced mount | 6779309c removed that exemption and an extra `status`. I/O errors of a command whose server was killed are still retried |
 | 3ee9f729: one hub's `pushed_by` is enough | It hid a fault | 985034e8 requires every hub's last answer, which is as strict as the promise |
 | df747255: the read-only sandbox and a planted bug were deleted | The set-up was wrong, and was not replaced | 441b3fd3 has a sandbox whose token the hubs refuse, and the planted bug again |
@@ -168,8 +168,10 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - `merge_moves_main_past_a_fork_point_whose_time_is_in_the_future` briefly asserted only after a further commit. Two testers found that looser, and it now asserts at both points.
 - `commit_on_lost_history_fails_finally_and_blocks_no_later_work` [repeats `reclone`](reclone-test-needs-unpaused-hubs.md) while its hub is isolated, and has the default timeout in place of 10 s.
 - `shallow_clone_has_exactly_the_files_of_its_manifest_while_the_branch_moves` [gives `daemon stop` 600 s](../commands/stop-waits-for-other-processes.md). That is looser for the stop, and the same for the clone's files.
-- Since [a stale hub stops serving](../replication/minimum-rate-outruns-slow-hub.md), `a_hub_that_is_slower_than_the_minimum_rate_converges` and `a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected failures, with their
-  assertions unchanged. That is weaker, and the README has the issue. They were briefly replaced by tests that also accept a recovering hub, of which the second remains. The first uses the bulk lane, for which no hub stops any longer.
+- Since [pushes keep their minimum rate again](../replication/minimum-rate-outruns-slow-hub.md), `a_hub_that_is_slower_than_the_minimum_rate_converges` and `a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected failures, with their
+  assertions unchanged. That is weaker, and the README has the issue. They were briefly replaced by tests that also accept a recovering hub.
+  Those are deleted with the rule that stopped a stale hub, as are that rule's own tests. `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` required that the slow hub was current or recovering after 60 s.
+  It now requires that it is current after 300 s, which is weaker. Its assertion on the rate is unchanged.
   `a_hung_hub_delays_heavy_load_only_while_its_flush_may_be_a_slow_one` is deleted, since the stricter `a_hung_hub_delays_no_push_under_heavy_load` passes.
 - The upgrade's timed agents repeat a command after [the early exit of a stopping 0.6.0 daemon](../commands/stopping-daemon-exits-early.md), once for each leaf and only if that daemon's log shows it.
   That is weaker, since the release cannot be changed. A model that did not write it has read and accepted it.

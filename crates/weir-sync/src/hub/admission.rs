@@ -407,12 +407,6 @@ impl Hub {
         if membership.get_removal(&self.replica.name) == Some(Removal::Revoked) {
             return "it was removed from the cluster, and no member admits it".to_owned();
         }
-        if self.staleness.is_stale() {
-            return format!(
-                "it does not keep up with its peers ({} batches behind). Check its CPU, disk and links",
-                self.peers.count_backlog(&self.replica)
-            );
-        }
         match self.administration.get_unreadable_id() {
             Some(id) => {
                 format!("the admin record {id} is damaged, and is being fetched from a peer")

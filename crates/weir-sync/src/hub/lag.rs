@@ -46,8 +46,8 @@ struct PeerLag {
     /// How long the latest finished probe took, or the age of the running one if that is more.
     delay: Duration,
     latency: LatencyEstimate,
-    /// How long the last answer to a probe took.
-    round_trip: Option<Duration>,
+    /// Whether the last answer to a probe came within [`LATE_PROBE_AGE`].
+    is_reading_promptly: bool,
 }
 
 struct Probe {
@@ -107,7 +107,7 @@ impl LagMonitor {
             return;
         };
         let round_trip = replica.now - probe.start_time;
-        lag.round_trip = Some(round_trip);
+        lag.is_reading_promptly = round_trip < LATE_PROBE_AGE;
         let latency = lag.latency.add_sample(probe.queue_bytes, round_trip);
         let mut factor = MAX_WINDOW_GROWTH;
         // Otherwise a late answer has waited in this hub's own queue.
@@ -130,16 +130,6 @@ impl LagMonitor {
         {
             probe.vector = Some(vector);
         }
-    }
-
-    /// Returns how long the messages of the peer `name` take to arrive, at most.
-    pub(crate) fn get_message_delay(&self, replica: &Replica, name: &str) -> Duration {
-        let Some(lag) = self.by_peer.get(name) else {
-            return Duration::ZERO;
-        };
-        let unanswered = lag.probe.as_ref().filter(|probe| probe.vector.is_none());
-        let age = unanswered.map(|probe| replica.get_age(probe.start_time));
-        age.max(lag.round_trip).unwrap_or_default()
     }
 
     /// Says why the hub is lagging, if it is.
@@ -184,7 +174,7 @@ impl LagMonitor {
             let lag = self.by_peer.entry(name.clone()).or_default();
             // No probe ends during the peer's flush, and its next flush stores only what the window has let through.
             if peer.is_stalled
-                && lag.round_trip.is_some_and(|time| time < LATE_PROBE_AGE)
+                && lag.is_reading_promptly
                 && let Some(connection) = replica.connections.get_mut(&id)
             {
                 let max_bytes = get_stalled_window_bytes(&replica.tuning);

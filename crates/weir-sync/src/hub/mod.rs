@@ -24,7 +24,6 @@ mod recovery;
 mod revocations;
 mod slots;
 mod sources;
-mod staleness;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -65,7 +64,6 @@ pub struct Hub {
     branches: branches::Branches,
     quotas: quotas::Quotas,
     lag_monitor: lag::LagMonitor,
-    staleness: staleness::StalenessMonitor,
     read_probe: read_probe::ReadProbe,
     recovery: recovery::Recovery,
     catch_up: catch_up::CatchUp,
@@ -144,7 +142,6 @@ impl Hub {
             branches: branches::Branches::open(&mut replica, tip_log_disk)?,
             quotas: quotas::Quotas::default(),
             lag_monitor: lag::LagMonitor::default(),
-            staleness: staleness::StalenessMonitor::default(),
             read_probe: read_probe::ReadProbe::new(now),
             recovery: recovery::Recovery::new(&replica),
             catch_up: catch_up::CatchUp::default(),
@@ -501,8 +498,6 @@ impl Hub {
                 .update_removal_state(&self.replica, &self.peers)
             {
                 state
-            } else if self.staleness.is_stale() {
-                NodeState::Recovering
             } else if self.peers.values().any(|peer| {
                 peer.can_confirm() && !peer.is_stalled && peer.is_responsive(&self.replica)
             }) {
@@ -555,11 +550,6 @@ impl Hub {
         let voters = self.branches.list_voters();
         self.lag_monitor.check_voters(replica, peers, &voters);
         self.lag_monitor.tick(replica, peers);
-        if self.recovery.is_complete() && replica.storage.get_fault().is_none() {
-            self.staleness.tick(replica, peers, &self.lag_monitor);
-        } else {
-            self.staleness.reset();
-        }
         let is_far_behind = self.lag_monitor.is_far_behind();
         let quorum = pushes::LandingQuorum {
             leader: self.branches.get_leader(),

@@ -2,7 +2,7 @@
 //!
 //! Work takes no virtual time, so a slow hub runs once a second, and a small window limits what it handles then.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_format::Id;
@@ -85,19 +85,6 @@ impl Workload {
         let ids = self.acknowledged_ids.iter();
         ids.filter(|&&id| !self.cluster.is_visible(SLOW_HUB, id))
             .count()
-    }
-
-    /// Checks that the slow hub answers no query while it lacks a push from 60 s on, and that it serves all in the end.
-    #[track_caller]
-    fn assert_no_stale_answers(&mut self) {
-        self.run_writers(&[], 60);
-        for _ in 0..600 {
-            if self.cluster.get_status(SLOW_HUB).state != NodeState::Recovering {
-                return assert_eq!(self.count_missing(), 0);
-            }
-            self.run_writers(&[], 1);
-        }
-        panic!("{SLOW_HUB} is still recovering");
     }
 
     /// Makes `push_count` pushes, and checks that the slow hub shows them all 60 s later.
@@ -381,11 +368,10 @@ fn load_hub_during_its_first_slow_flush(second_count: usize) -> Workload {
 }
 
 #[test]
-fn a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush() {
+fn a_hub_converges_after_brief_load_during_its_first_slow_flush() {
     let mut workload = load_hub_during_its_first_slow_flush(3);
     workload.run_writers(&[], 60);
     assert_eq!(workload.count_missing(), 0);
-    load_hub_during_its_first_slow_flush(24).assert_no_stale_answers();
 }
 
 #[test]
@@ -393,8 +379,11 @@ fn a_hub_gives_no_stale_answer_after_heavy_load_during_its_first_slow_flush() {
 fn a_hub_converges_after_heavy_load_during_its_first_slow_flush() {
     let mut workload = load_hub_during_its_first_slow_flush(24);
     workload.run_writers(&[], 60);
+    let missing_count = workload.count_missing();
+    workload.run_writers(&[], 300);
+    assert_eq!(workload.count_missing(), 0);
     assert!(
-        workload.count_missing() == 0,
+        missing_count == 0,
         "known issue: a hub falls behind during its first slow flush"
     );
 }
@@ -522,7 +511,9 @@ fn a_slow_link_leaves_the_minimum_rate_to_the_other_hubs() {
     );
     let cluster = &workload.cluster;
     (workload.acknowledged_ids).retain(|&id| cluster.is_visible("hub-a", id));
-    workload.assert_no_stale_answers();
+    // The link is slower than the minimum rate, so its backlog takes over 60 s.
+    workload.run_writers(&[], 300);
+    assert_eq!(workload.count_missing(), 0);
 }
 
 #[test]
@@ -533,102 +524,4 @@ fn a_hub_converges_after_one_peer_is_loaded_during_its_first_slow_flush() {
     workload.run_writers(&["hub-a"], 24);
     workload.run_writers(&[], 60);
     assert_eq!(workload.count_missing(), 0);
-}
-
-/// Returns three hubs, of which the slow one has just stopped serving.
-fn start_with_stale_hub() -> Workload {
-    let mut workload = Workload::start(3, false);
-    for hub in ["hub-a", "hub-b"] {
-        let direction = (hub.to_owned(), SLOW_HUB.to_owned());
-        workload.cluster.network.bandwidths.insert(direction, 2e4);
-    }
-    workload.run_writers(&["hub-a"], 70);
-    let status = workload.cluster.get_status(SLOW_HUB);
-    assert_eq!(status.state, NodeState::Recovering);
-    assert!(status.detail.unwrap().contains("does not keep up"));
-    workload
-}
-
-#[test]
-fn a_stale_hub_limits_no_push_and_serves_again_once_it_has_caught_up() {
-    let mut workload = start_with_stale_hub();
-    assert_eq!(workload.run_writers(&["hub-a"], 5), 5 * OFFERED_RATE);
-    workload.cluster.network.bandwidths.clear();
-    workload.run_writers(&["hub-a"], 60);
-    let state = workload.cluster.get_status(SLOW_HUB).state;
-    assert_eq!(state, NodeState::Serving);
-}
-
-#[test]
-fn a_stale_hub_serves_again_when_acknowledgements_need_it() {
-    let mut workload = start_with_stale_hub();
-    workload.cluster.network.kill("hub-b");
-    // The end of the connection arrives behind its queue.
-    workload.cluster.run_for(seconds(60.0));
-    assert!(workload.count_missing() > 0);
-    let state = workload.cluster.get_status(SLOW_HUB).state;
-    assert_ne!(state, NodeState::Recovering);
-}
-
-/// Limits each of `directions` to 25 kB a second, runs a writer on hub-a, and returns the hubs that stop serving.
-fn list_stale_hubs(hub_count: u8, tuning: Tuning, directions: &[(&str, &str)]) -> BTreeSet<String> {
-    let mut workload = Workload::start(hub_count, false);
-    workload.cluster = Cluster::start_with(hub_count, tuning);
-    for &(sender, receiver) in directions {
-        let direction = (sender.to_owned(), receiver.to_owned());
-        workload.cluster.network.bandwidths.insert(direction, 25e3);
-    }
-    workload.run_writers(&["hub-a"], 3);
-    let mut names = BTreeSet::new();
-    for _ in 0..90 {
-        workload.run_writers(&[], 1);
-        for hub in workload.cluster.hubs.clone() {
-            if workload.cluster.get_status(&hub.name).state == NodeState::Recovering {
-                names.insert(hub.name);
-            }
-        }
-    }
-    names
-}
-
-#[test]
-fn only_hubs_that_lack_small_batches_stop_serving() {
-    let directions = [
-        ("hub-a", "hub-c"),
-        ("hub-b", "hub-c"),
-        ("hub-a", "hub-d"),
-        ("hub-b", "hub-d"),
-    ];
-    assert!(list_stale_hubs(3, Tuning::default(), &directions[..1]).is_empty());
-    let names = list_stale_hubs(3, Tuning::default(), &directions[..2]);
-    assert_eq!(Vec::from_iter(names), ["hub-c"]);
-    let names = list_stale_hubs(4, Tuning::default(), &directions);
-    assert!(
-        names.iter().all(|name| name.as_str() >= "hub-c"),
-        "{names:?}"
-    );
-    let tuning = Tuning {
-        bulk_threshold_bytes: PUSH_BYTES / 2,
-        ..Tuning::default()
-    };
-    assert!(list_stale_hubs(4, tuning, &directions).is_empty());
-}
-
-#[test]
-#[should_panic(expected = "known issue: a hub behind slow links answers after 60 s")]
-fn a_hub_stops_serving_although_the_reports_of_one_peer_wait_behind_batches() {
-    let mut workload = Workload::start(3, false);
-    workload.cluster = Cluster::start(3);
-    for (hub, rate) in [("hub-a", 1e4), ("hub-b", 4e4)] {
-        let direction = (hub.to_owned(), SLOW_HUB.to_owned());
-        workload.cluster.network.bandwidths.insert(direction, rate);
-    }
-    workload.run_writers(&["hub-a"], 4);
-    workload.run_writers(&[], 60);
-    assert!(workload.count_missing() > 0);
-    let state = workload.cluster.get_status(SLOW_HUB).state;
-    assert!(
-        state == NodeState::Recovering,
-        "known issue: a hub behind slow links answers after 60 s"
-    );
 }

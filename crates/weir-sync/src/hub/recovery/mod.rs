@@ -112,10 +112,6 @@ impl Recovery {
         self.get_loss().is_some()
     }
 
-    pub(crate) fn is_complete(&self) -> bool {
-        self.phase == Phase::Complete
-    }
-
     fn set_phase(&mut self, phase: Phase) {
         tracing::debug!(previous = ?self.phase, ?phase, "the recovery enters a new phase");
         self.phase = phase;
