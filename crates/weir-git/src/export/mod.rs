@@ -82,7 +82,9 @@ impl Bridge<'_> {
             ExportedTags::default()
         };
         let mut branch_heads = list_branch_heads(self, branches)?;
-        branch_heads.retain(|_, heads| !matches!(heads[..], [head] if tags.replaces_head(head)));
+        branch_heads.retain(
+            |branch, heads| !matches!(heads[..], [head] if tags.replaces_head(branch, head)),
+        );
         Ok((branch_heads, tags))
     }
 }

@@ -1,6 +1,6 @@
 //! Exporting tags.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 
 use bstr::ByteSlice;
@@ -20,8 +20,8 @@ pub(crate) struct ExportedTags {
     /// How many other tags name a commit that is not visible.
     pub absent_count: usize,
     ref_names: BTreeSet<String>,
-    /// For [`Self::replaces_head`].
-    replaced_heads: HashSet<Id>,
+    /// The head of each branch for which [`Self::replaces_head`] holds.
+    replaced_heads: HashMap<String, Id>,
 }
 
 impl ExportedTags {
@@ -30,7 +30,7 @@ impl ExportedTags {
         let mut tags = bridge.store.list_tags()?;
         tags.sort_by_key(|tag| tag.time);
         let (mut exported, mut used_names) = (Vec::new(), BTreeSet::new());
-        let (mut absent_count, mut replaced_heads) = (0, HashSet::new());
+        let (mut absent_count, mut replaced_heads) = (0, HashMap::new());
         let records = bridge.store.list_branch_records()?;
         let protected_branches: BTreeSet<&str> = records
             .iter()
@@ -60,7 +60,7 @@ impl ExportedTags {
                 let manifest = bridge.history.read_manifest(tag.target)?;
                 let header = manifest.header();
                 if is_imported(header) && header.branch.strip_prefix("tags/") == Some(&tag.name) {
-                    replaced_heads.insert(tag.target);
+                    replaced_heads.insert(header.branch.clone(), tag.target);
                 }
                 exported.push((ExportedRef { ref_name, id }, tag));
             }
@@ -89,10 +89,10 @@ impl ExportedTags {
             .collect()
     }
 
-    /// Returns whether `head` is on its branch only because an import found it through a tag. The head of a git branch
+    /// Returns whether `head` is on `branch` only because an import found it through a tag. The head of a git branch
     /// below `tags/` is a pointer, and never the imported commit.
-    pub(crate) fn replaces_head(&self, head: Id) -> bool {
-        self.replaced_heads.contains(&head)
+    pub(crate) fn replaces_head(&self, branch: &str, head: Id) -> bool {
+        self.replaced_heads.get(branch) == Some(&head)
     }
 
     /// Writes the object of each tag that can be added to `existing_names`, and returns the id for its ref.

@@ -292,9 +292,10 @@ impl Mirror {
         let mut selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
         self.update_tags(bridge, state, &selection.protected_names)
             .map_err(mark_retryable)?;
-        selection
-            .heads
-            .retain(|_, head| !state.tags.replaces_head(*head));
+        selection.heads.retain(|name, head| {
+            !(name.strip_prefix(BRANCH_PREFIX))
+                .is_some_and(|branch| state.tags.replaces_head(branch, *head))
+        });
         let mut ids = Vec::new();
         for &head in selection.heads.values() {
             let is_exported = self.id_map.find_commit(head)?.is_some();

@@ -117,6 +117,20 @@ fn commit_that_only_a_tag_reaches_is_no_open_task() {
 }
 
 #[test]
+fn commit_that_only_a_tag_reaches_is_fetched_by_its_manifest_id() {
+    let (_cluster, agent, _server, person) = start_repository(2);
+    person.run_git(&["checkout", "--detach", "main"]);
+    let git_id = person.commit_file("version", "");
+    person.run_git(&["tag", "v1"]);
+    person.run_git(&["push", "origin", "v1"]);
+    agent.run_json(&["pull"]);
+    let tags = agent.run_json(&["tag", "--list"]);
+    let ref_name = format!("weir/{}", tags["tags"][0]["id"].as_str().unwrap());
+    person.run_git(&["fetch", "origin", &ref_name]);
+    assert_eq!(person.run_git(&["rev-parse", "FETCH_HEAD"]).trim(), git_id);
+}
+
+#[test]
 fn branch_below_tags_is_exported_and_listed_beside_the_tag_of_its_name() {
     let (cluster, agent, _server, person) = start_repository(2);
     person.run_git(&["checkout", "-b", "tags/imported", "main"]);
