@@ -176,4 +176,6 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - The upgrade's timed agents repeat a command after [the early exit of a stopping 0.6.0 daemon](../commands/stopping-daemon-exits-early.md), once for each leaf and only if that daemon's log shows it.
   That is weaker, since the release cannot be changed. A model that did not write it has read and accepted it.
 - `store_into_an_unedited_file_needs_no_disk_space_after_its_open` [truncates its padding](child-process-holds-deleted-file.md). `a_manifest_that_a_hub_stores_once_stays_visible_after_damage_and_is_repaired_from_a_peer`
-  [pins its leaf](preferred-hub-is-not-pinned-in-tests.md) to the damaged hub, after one timeout whose cause is not proven. No assertion changed, and neither has had a second reader.
+  [pins its leaf](preferred-hub-is-not-pinned-in-tests.md) to the damaged hub, after one timeout whose cause is not proven. A model that wrote neither read both, and found no assertion, limit or load changed.
+  The first (362f8a09) is as strict: truncation frees the same bytes, and the disk is as full at each step that needs it, also in the other test that shares the helper.
+  The second (1d2705c6) is stricter for the clone: its scope is the same, and only the damaged hub can serve it. It no longer covers by chance a repair after the leaf has left that hub.
