@@ -39,7 +39,7 @@ Eight handoffs failed for that reason. Between the 227 machines that lost under 
 |---|---|---|---|---|
 | The receiver's `.git` | 52 | 29 | 20 | Hashing and writing the whole index, and [each changed tree](git-update-overlap.md#what-stands-in-the-way). Part of it now overlaps the next row |
 | The rest of the checkout, and the reads | 41 | 34 | 20 | [No step dominates](git-update-overlap.md#what-stands-in-the-way), and both cores are busy |
-| The sender's `.git` | 25 | 10 | 5 | [Three rounds of fsyncs](git-index.md#the-disk-waits-of-an-update). Hashing the index now overlaps the scan |
+| The sender's `.git` | 25 | 10 | 5 | [Three rounds of fsyncs](git-index.md#the-disk-waits-of-an-update). This build wrote [a draft of the index](git-index.md#a-draft-of-a-commits-index) during the scan, which moved 2 to 5 ms there and has since been removed |
 | The sender's scan | 19 | 18 | 5 | [No part dominates](merging-into-a-task.md#a-commit-of-a-few-files). For a merge it now includes git's trees |
 | `git status` | 54 | 43 | | [git's own 30 ms of CPU time](untracked-cache.md#what-remains) |
 | A handoff of a merge that conflicts, p50 | 544 | 474 | 150 | The merge alone took 126 ms. [Two thirds of it and its commit are `.git`](merging-into-a-task.md#what-stands-in-the-way) |
@@ -48,3 +48,22 @@ Eight handoffs failed for that reason. Between the 227 machines that lost under 
 
 **Searches are slower than 0.6.0's, although the hosts were better.** That is the cost of exact reads, of which only a part was won back. Even on the machines that lost under 2%, they took 4.4 s at p50 and 36 s at p99.
 At 6.5 searches a minute, that keeps a machine's cores half busy, so chance alone lets them pile up. The p99 cannot meet its target while they do.
+
+## 3,000 agents with old tasks
+
+The same machines then ran for ten minutes with one task in 20 forking 10,000 to 60,000 landings back. No answer was wrong in 44,248 checkouts, 14,611 searches and 481 conflicts, and every leaf converged within 9.1 s.
+**The hubs used 0.6 cores in the first minute and 0.4 in the last, and 1.4 at most, which meets the target. But 480 operations failed,** for lack of a free agent or of time after the load.
+
+| Measure, ms | p50 | p99 |
+|---|---|---|
+| Other handoffs, 41,250 | 229 | A failure; 1,369 in the first minute |
+| Handoffs of old tasks, 2,036 | 6,441 | 80,065 |
+| Their wait for the fetch | 377 | 8,104 |
+| Their wait for git's trees and packs | 2,750 | 24,152 |
+| Their files | 373 | 1,264 |
+| A pull | 28 | 360 |
+| A search | 8,460 | 127,388 |
+
+An agents' machine used 1.15 of its two cores instead of 0.8, which left searches no slack: in a profile of one, ripgrep and the mounts' servers had 75% of the samples, and reclaim 6%. A tree that checks out an old task also loses nearly all of its cached files.
+So two costs stand in the way: a search, and [compressing some 50,000 old blobs for git](shared-git-packs.md#checkouts-of-old-commits).
+The leadership moved once without a fault, because "1 hub(s) do not answer". So [that fix](../bugs/landing/stale-report-moves-leader.md) does not cover every stall.
