@@ -32,7 +32,7 @@ use clap::Subcommand;
 use weir_console::context::CommandContext;
 use weir_lib::ApiResult;
 
-pub use self::process::reserve_port;
+pub use self::process::{find_free_addresses, reserve_port};
 pub use self::protection::{
     PauseArguments, PolicyArguments, ProtectionArguments, format_policy, print_pause,
     protect_branch, set_pause, set_protection,

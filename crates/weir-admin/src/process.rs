@@ -232,7 +232,7 @@ fn list_hub_pids(configs: &[HubConfig]) -> ApiResult<Vec<Pid>> {
 }
 
 /// Returns `count` distinct loopback addresses that are free, and that no other cluster takes while this process runs.
-pub(crate) fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
+pub fn find_free_addresses(count: usize) -> ApiResult<Vec<String>> {
     let addresses: Vec<String> = (0..PORT_ATTEMPT_COUNT)
         .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(LOOPBACK_PORTS))))
         .filter(|&address| reserve_address(address).is_ok())

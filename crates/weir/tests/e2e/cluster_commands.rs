@@ -1,9 +1,9 @@
 //! Only an operator's command starts a group, moves a backup to another epoch, or revokes a hub.
 
 use std::fs;
-use std::net::TcpListener;
 
 use serde_json::{Value, json};
+use weir_admin::find_free_addresses;
 use weir_lib::{ErrorCode, HubClient};
 use weir_node::{AdminConfig, ClientConfig, LeafHandle};
 use weir_sync::{NodeState, Removal, list_branch_records};
@@ -60,9 +60,8 @@ fn new_cluster_waits_for_a_bootstrap_that_reaches_every_hub() {
             .args(["--directory", "cluster"]);
         command.current_dir(root.path()).run()
     };
-    let [first, second] = [(); 2]
-        .map(|()| TcpListener::bind("127.0.0.1:0").unwrap())
-        .map(|listener| listener.local_addr().unwrap());
+    let addresses = find_free_addresses(2).unwrap();
+    let (first, second) = (&addresses[0], &addresses[1]);
     run(&format!("init --hub a={first} b={second}")).expect_success();
     let spawn_hub = |name| {
         let config = root.path().join(format!("cluster/{name}.toml"));
