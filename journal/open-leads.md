@@ -6,6 +6,7 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 
 | Area | Lead |
 |---|---|
+| Working trees | **After a full disk, the fleet's agents landed a file that their task did not have,** [in 0.7.0 and not in 0.6.0](design/full-size-0.7.0.md#eight-violations). The benchmark's recovery may be at fault. Reproduced; take this first |
 | Tokens | Before `bootstrap`, an empty hub with an intact position file gives `/v1/membership` to a token that was revoked after the backup |
 | Confinement | A confined receiver that overwrites the sender's file counts as editing it, and so closes that head. A restore from before the first confined token knows of none |
 | HTTP | A proxy that holds a check result can still replace a later one |
@@ -31,6 +32,10 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 | Upgrades | If the binary of 0.6.0 stays at its old path, its mount server cannot restart a killed daemon, and reads give `EIO` until `daemon start`. `cp -a` of a sandbox's tree that 0.6.0 added has a broken `.git` |
 | git server | Pushing 2,500 refs took 53 s. An LFS download whose export takes over 30 s may time out. A branch that once had a commit dated after 9998 cannot be deleted |
 | Tests | At a load of over 200, several tests timed out while a killed daemon exited. That fits [a thread in `syncfs`](bugs/working-trees/killed-process-keeps-leaf-lock.md), but no stack was taken |
+| Tests | At a load of 170 to 270, `clone_that_times_out_keeps_its_download...`, `restored_cluster_removes_two_hubs...` and `leaf_without_a_preferred_hub...` each failed once. A mounted history check ran for over 25 minutes there, with dozens of stacked mounts on its shared trees |
+| Hubs | The leadership still [moves without a fault](design/full-size-0.7.0.md), once or twice in a loaded run. `remove-hub` succeeded once and left a member isolated. With sites of two and three hubs, one large upload made its hub's landings time out. All seen |
+| Shared leaves | The links that keep a log through `git clean -ffdx` are not synced, and a commit is confirmed even if its link fails. A forced `git push NAME:main` may hide dropped commits from an import |
+| Speed | A full clone, and a plain tree's `pull`, `merge` and `git status`, are [slower than in 0.6.0](design/full-size-0.7.0.md#side-by-side-with-060). Seen in three alternated runs |
 
 ## Not tested on real processes
 

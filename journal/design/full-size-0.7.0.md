@@ -10,7 +10,7 @@ One host simulates six machines of the fleet, on one disk and without a network,
 
 ## The method
 
-A release build of 0c7adfb7, with LTO, ran [the fleet workload](../../docs/performance/fleet.md) in the shared configuration. The hubs had the aged repository and 60,000 real landings. Each run was made once.
+A release build of 0c7adfb7, with LTO, ran [the fleet workload](../../docs/performance/fleet.md) in the shared configuration. The hubs had the aged repository and 60,000 real landings. Each run was made once. Two of its changes have since been removed: a draft of git's index, and a rule that stopped a hub 55 s behind.
 The hubs' machines had eight cores. For 3,000 and 12,000 agents each hub was confined to four, so the network's tunnels could use the others.
 
 ## 3,000 agents
@@ -46,7 +46,7 @@ Eight handoffs failed for that reason. Between the 227 machines that lost under 
 | A search, p50 / p99 | 4,041 / 60,881 | **4,706** / 47,883 | 2,500 / 6,000 | [Two requests for each file, and a copy of the pages for each tree](exact-mounted-files.md#what-stands-in-the-way) |
 | A handoff to a new sandbox, p50 / p99 | 550 / 3,653 | 394 / **21,144** | 500 at p99 | Its tail is the same wait for an agent. `worktree add` takes about 200 ms, as before |
 
-**Searches are slower than 0.6.0's, although the hosts were better.** That is the cost of exact reads, of which only a part was won back. Even on the machines that lost under 2%, they took 4.4 s at p50 and 36 s at p99.
+**Searches are slower than 0.6.0's, although the hosts were better.** With exact reads a tree's first search takes longer, and [a repeated one less](#side-by-side-with-060). Even on the machines that lost under 2%, they took 4.4 s at p50 and 36 s at p99.
 At 6.5 searches a minute, that keeps a machine's cores half busy, so chance alone lets them pile up. The p99 cannot meet its target while they do.
 
 ## 3,000 agents with old tasks
@@ -67,3 +67,79 @@ The same machines then ran for ten minutes with one task in 20 forking 10,000 to
 An agents' machine used 1.15 of its two cores instead of 0.8, which left searches no slack: in a profile of one, ripgrep and the mounts' servers had 75% of the samples, and reclaim 6%. A tree that checks out an old task also loses nearly all of its cached files.
 So two costs stand in the way: a search, and [compressing some 50,000 old blobs for git](shared-git-packs.md#checkouts-of-old-commits).
 The leadership moved once without a fault, because "1 hub(s) do not answer". So [that fix](../bugs/landing/stale-report-moves-leader.md) does not cover every stall.
+
+## 30,000 agents
+
+1,000 shared leaves of 30 trees ran on 125 eight-core machines, and offered 50,000 pushes and 2,000 landings a minute, without searches. In both runs the leader was killed, and restarted 12 s later. No answer was wrong in either.
+
+| | First run, 270 s | Second run, 200 s |
+|---|---|---|
+| Hubs | 12 | The same, without the slowest |
+| The start | The load generators started 20 s late, and offered that backlog at once. 1,674 of their connections to peers were refused | On time |
+| The hosts' share of the hubs' CPU time | 17%, and 58% of one hub's | 8% |
+| Handoff p50 / p90 / p99, ms, after 30 s | 24,622 / a failure | **234 / 489 / 7,506** |
+| Failed operations | **85,407,** 60,000 of them timeouts of pushes, and 18,500 from the late start | 207 |
+| Checkouts; landings checked | 134,422; 6,976 | 159,245; 6,596 |
+| A landing, p50 / p99, ms | 162 / 2,677 | 24 / 168; at most 361 in the 10 s after the kill |
+| A hub's cores, p50 / max; memory, MB | 2.8 / 4.4; 1,453 | 2.3 / 3.4; 1,362 |
+| The busiest state machine | 90 to 100% | 54 to 96% |
+| Changes of the leader without a fault | Two | One |
+| Leaves that showed the last landing 46 s after the load | Not shown: a backlog remained | 993 of 1,000, within 8.5 s at p99 |
+
+**In the first run, one starved hub set the rate of all.** Its state machine was 96% busy, every hub [limited pushes](../../docs/internals/protocol.md#backpressure) for it, and acknowledgements took 2 s. The hubs kept a leader and landed 1,100 to 2,300 tasks a minute, which 0.6.0 did not.
+I then stopped that hub, as the error says to. The runs differ in that and in the start, so they do not separate the two.
+
+**In the second the hubs held the load, and the p99 missed 1 s.** One agents' machine was the tail: its eight leaves were the eight most frequent in the slowest 1%. It lost up to 40% of its CPU time at first, ran the calibration at half the others' speed, and did not catch up.
+Between the 584 leaves whose machines lost under 2%, the handoff took 200 / 738 ms, and up to 5%, 236 / 910. A median machine used 3.1 of its eight cores.
+
+What stands in the way is a hub's one state machine, which at this load has no room for a host that takes half of its time, and an agents' machine that cannot pass its work on.
+
+## 12,000 agents
+
+400 shared leaves of 30 trees ran on 100 four-core machines for ten minutes, at 20,000 pushes and 2,000 landings a minute, without searches or old tasks. The leader was killed at second 400. The hosts withheld 2.5% of the agents' CPU time and 7% of the hubs'.
+
+| Measure | Result |
+|---|---|
+| Handoff p50 / p90 / p99, ms, of 174,117 | **209 / 424 / 1,127;** 193 / 835 between machines that lost under 2% |
+| Failed operations | None |
+| A landing, p50 / p99 / max, ms | 24 / 75 / 604; at most 254 in the 10 s after the kill |
+| The median hub's cores, in the second minute and the tenth | 1.15 and 1.39, which is 1.21 times. The mean checkout changed 3,665 files |
+| Convergence | Within 1.1 s |
+
+### Eight violations
+
+**That run's report had eight violations.** The two that I printed were landings with "a wrong tree". I released the machines in the same step as the report, so the records and the hubs are lost, and the other six are unread.
+
+A report replays every landing of `main`, also those of earlier runs. That of the second run with 30,000 agents had found none. Between the two came a first attempt with 12,000 agents, on machines that still held two earlier sets of leaves.
+Their disks filled, and I abandoned that attempt without a report. So the landings are from that attempt, or from this run.
+
+**A full disk reproduces such violations on one host.** `fleet local --shared --machines 4 --hubs 3 --files 3000 --fleet-agents 100 --rate 3000 --landing-share 0.3 --search-share 0 --sandbox-share 0` ran for about 50 s on a tmpfs,
+which was remounted with under 1 MB free for 0.3 s of every 0.7. Five of ten runs of 0c7adfb7 had a violation, and none of four of 0.6.0. Three were wrong trees, and two an untracked file in `git status`.
+
+The one wrong tree that I examined had one extra file, named as the workload names a renamed one. The likeliest cause is the benchmark: after a failure an agent runs `checkout --force`, which keeps a new file, so its next task would commit that.
+**That is not shown.** A checkout that fails and leaves another commit's file behind would look the same, and the difference from 0.6.0 is unexplained. Three runs whose agents also ran `git clean` after a failure had no violation, but neither had the two beside them.
+
+## Side by side with 0.6.0
+
+787ddd6b and ba2bb9b1 alternated three times on an idle host with 32 AMD EPYC cores, without LTO. The fleet was `fleet local --shared --machines 6 --hubs 5 --warm-up 45 --duration 70`, with 106 to 149 handoffs in a run, and no failure or wrong answer.
+The other rows are medians from `working-loop git-directory`, `commands` and `mount`, which ran side by side on one disk. The candidate includes all of this release's fixes.
+
+| ms | 0.6.0 | 0.7.0 |
+|---|---|---|
+| Handoff, p50 | 140, 120, 122 | **186,** 115, 124 |
+| Its second slowest | 524, 398, 383 | 401, 281, 230 |
+| The receiver's `.git`, mean | 39, 30, 34 | 40, 25, 24 |
+| The rest of the checkout, mean | 23, 21, 24 | **32, 26, 29** |
+| The sender's `.git`, mean | 20, 14, 14 | 14, 8, 8 |
+| Its scan and fsync, mean | 13, 16, 15 | **31, 18, 18** |
+| A search in the fleet, p50 | 3,658, 4,876, 4,722 | 4,879, 3,455, 3,498 |
+| A tree's first search | 4,085, 4,563, 4,217 | **5,048, 4,837, 4,603** |
+| Its second | 3,088, 3,225, 2,961 | 2,498, 2,440, 2,313 |
+| A mounted checkout of 4,800 files | 83, 97, 96 | 79, 76, 80 |
+| A plain one | 277, 342, 286 | 314, 335, 288 |
+| `git status` after a plain checkout of 10 | 172, 189, 157 | **194, 250, 230** |
+| A plain tree's `pull` and `checkout`; `merge` | 42, 38, 42; 29, 31, 31 | **43, 48, 63; 37, 32, 35** |
+| A full clone | 4,937, 4,890, 4,788 | **5,582, 5,767, 5,424** |
+
+**So the median handoff has gained nothing on equal hardware.** Overlapping stages mostly moved time between them, and the cluster's 160 ms against 223 may be all due to its better hosts. The slow handoffs gained in each pair, though the ranges overlap.
+The last three rows are regressions whose causes were not looked for.

@@ -5,7 +5,7 @@
 Both [runs with 30,000 agents](fleet-under-faults.md) collapsed, on builds that then changed, and neither gave a capacity. One host holds about 25 leaves of 30 trees, so it cannot load 12 hubs with trees' own requests.
 So a tester (a model) asked on a cluster: with 12 four-core hubs of 0.6.0, at what load do they fall behind, what do they then spend their time on, does a leader's death stop landings, and do they recover?
 
-12,000 agents ran on 400 shared leaves, three times in a row, for 145 core-hours. [The cluster's page](../../docs/performance/cluster.md#12000-agents) has the runs. The third collapsed at a constant 20,000 pushes and 2,000 landings a minute:
+12,000 agents ran on 400 shared leaves, three times in a row, for 145 core-hours. At 10,000 pushes a minute the handoff took 179 / 536 ms, and at 20,000 first 256 / 1,932. The third, with 13,431 failed operations, collapsed at a constant 20,000 pushes and 2,000 landings a minute:
 
 | Second | Landed a minute | Median hub's cores | Most threads; MB | A frame's wait for the state machine, ms | Handshakes a second, all hubs |
 |---|---|---|---|---|---|

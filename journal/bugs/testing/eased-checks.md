@@ -171,7 +171,7 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
 - Since [pushes keep their minimum rate again](../replication/minimum-rate-outruns-slow-hub.md), `a_hub_that_is_slower_than_the_minimum_rate_converges` and `a_hub_converges_after_heavy_load_during_its_first_slow_flush` are expected failures, with their
   assertions unchanged. That is weaker, and the README has the issue. They were briefly replaced by tests that also accept a recovering hub.
   Those are deleted with the rule that stopped a stale hub, as are that rule's own tests. `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` required that the slow hub was current or recovering after 60 s.
-  It now requires that it is current after 300 s, which is weaker. Its assertion on the rate is unchanged.
+  It now requires that it is current after 300 s, which is weaker. Its assertion on the rate is unchanged. A model that did not write it accepted that: the test first had only that assertion, and the expected failures keep the 60 s.
   `a_hung_hub_delays_heavy_load_only_while_its_flush_may_be_a_slow_one` is deleted, since the stricter `a_hung_hub_delays_no_push_under_heavy_load` passes.
 - The upgrade's timed agents repeat a command after [the early exit of a stopping 0.6.0 daemon](../commands/stopping-daemon-exits-early.md), once for each leaf and only if that daemon's log shows it.
   That is weaker, since the release cannot be changed. A model that did not write it has read and accepted it.
