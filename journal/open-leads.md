@@ -6,7 +6,6 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 
 | Area | Lead |
 |---|---|
-| Working trees | **After a full disk, the fleet's agents landed a file that their task did not have,** [in 0.7.0 and not in 0.6.0](design/full-size-0.7.0.md#eight-violations). The benchmark's recovery may be at fault. Reproduced; take this first |
 | Tokens | Before `bootstrap`, an empty hub with an intact position file gives `/v1/membership` to a token that was revoked after the backup |
 | Confinement | A confined receiver that overwrites the sender's file counts as editing it, and so closes that head. A restore from before the first confined token knows of none |
 | HTTP | A proxy that holds a check result can still replace a later one |

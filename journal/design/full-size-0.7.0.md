@@ -117,7 +117,7 @@ Their disks filled, and I abandoned that attempt without a report. So the landin
 which was remounted with under 1 MB free for 0.3 s of every 0.7. Five of ten runs of 0c7adfb7 had a violation, and none of four of 0.6.0. Three were wrong trees, and two an untracked file in `git status`.
 
 The one wrong tree that I examined had one extra file, named as the workload names a renamed one. The likeliest cause is the benchmark: after a failure an agent runs `checkout --force`, which keeps a new file in both releases, as I checked by hand. So its next task would commit that.
-**That is not shown.** A checkout that fails and leaves another commit's file behind would look the same, and the difference from 0.6.0 is unexplained. Three runs whose agents also ran `git clean` after a failure had no violation, but neither had the two beside them.
+**That was [shown later](../bugs/testing/benchmark-lands-files-of-failed-commit.md).** A checkout that fails and leaves another commit's file behind would look the same, and the difference from 0.6.0 was unexplained. Three runs whose agents also ran `git clean` after a failure had no violation, but neither had the two beside them.
 
 ## Side by side with 0.6.0
 

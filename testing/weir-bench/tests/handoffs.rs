@@ -260,6 +260,22 @@ fn tokens_of_many_leaves_hand_off_through_a_restart_of_every_hub() {
 }
 
 #[test]
+fn files_of_a_failed_commit_reach_no_later_task() {
+    let options = "--no-cgroups --duration 8 --search-share 0 --sandbox-share 0 --landing-share 0.3 \
+        --large-landing-share 1";
+    // A commit through the socket fails while the tree has a hook.
+    let toggle_hook =
+        "mkdir -p .git/hooks; cd .git/hooks; rm pre-commit || ln -s /bin/false pre-commit";
+    let benchmark = Benchmark::new();
+    let mut command = benchmark.build_command(&[SMALL_FLEET, options]);
+    let (document, last_line) =
+        benchmark.read_report(command.args(["--receiver-command", toggle_hook]));
+    let failures = document["report"]["failures"].to_string();
+    assert!(failures.contains("hook_failed"), "{failures}");
+    assert!(last_line.contains(" violations=0 "), "{last_line}");
+}
+
+#[test]
 fn fleet_fails_on_a_wrong_file() {
     let benchmark = Benchmark::new();
     let mut command =

@@ -89,6 +89,7 @@ impl Deployment {
             hub_index: self.leaves.get_hub_index(0, index),
             is_idle: false,
             has_failed: false,
+            created_paths: Vec::new(),
             task: None,
             resolution_duration: Duration::ZERO,
             client: self.leaves.create_client(index),

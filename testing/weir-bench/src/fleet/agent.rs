@@ -1,5 +1,8 @@
 //! One agent, and its pushes.
 
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +35,8 @@ pub(super) struct Agent<'a> {
     pub(super) is_idle: bool,
     /// Whether its last work may have left changes in the working tree.
     pub(super) has_failed: bool,
+    /// The files that it has created since its last checkout.
+    pub(super) created_paths: Vec<PathBuf>,
     /// The checked-out task, with its last commit.
     pub(super) task: Option<(Task, Id)>,
     /// The mean time that resolving a conflict takes.
@@ -78,7 +83,12 @@ impl Agent<'_> {
                 } else {
                     TaskPlan::generate(self.tree, usize::MAX, random)
                 };
-                let task = self.get_files().begin_task(plan, base?, branch, random)?;
+                let files = WorkingTree {
+                    root: &self.client.root,
+                    tree: self.tree,
+                };
+                let task =
+                    files.begin_task(plan, base?, branch, &mut self.created_paths, random)?;
                 let id = self.commit(&task, kind == PushKind::Commit, stopwatch)?;
                 (task, id)
             }
@@ -113,12 +123,26 @@ impl Agent<'_> {
         let time = Instant::now();
         self.pull()?;
         let revision = old_tip.map_or("main".to_owned(), |id| id.to_string());
-        let result = self.client.run(
-            "checkout",
-            json!({"revision": revision, "new_branch": branch, "force": self.has_failed}),
-        )?;
+        let result = self.run_checkout(json!({"revision": revision, "new_branch": branch}))?;
         self.recorder.add_stages(name, time, &result);
         get_id(&result, "id")
+    }
+
+    /// Runs `checkout` with `parameters`, and discards the changes of failed work.
+    ///
+    /// `--force` keeps untracked files. The agent deletes only those that it has created, so one that weir has left is a violation.
+    pub(super) fn run_checkout(&mut self, mut parameters: Value) -> Result<Value> {
+        for path in self.created_paths.iter().filter(|_| self.has_failed) {
+            match fs::remove_file(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        self.created_paths.clear();
+        if self.has_failed {
+            parameters["force"] = true.into();
+        }
+        self.client.run("checkout", parameters)
     }
 
     fn pull(&mut self) -> Result<()> {

@@ -158,6 +158,7 @@ pub(super) fn run_machine(
         hub_index: leaves.get_hub_index(machine_index, index),
         is_idle: index + load.idle_agents >= leaves.options.agents,
         has_failed: false,
+        created_paths: Vec::new(),
         task: None,
         resolution_duration: Duration::from_secs_f64(load.resolution_seconds),
         client: leaves.create_client(index),

@@ -28,10 +28,7 @@ impl Agent<'_> {
     /// Drops the agent's task, and checks out the commit `id`.
     pub(super) fn check_out_commit(&mut self, id: Id, stopwatch: &mut Stopwatch) -> Result<()> {
         self.task = None;
-        let result = self.client.run(
-            "checkout",
-            json!({"revision": id, "force": self.has_failed}),
-        )?;
+        let result = self.run_checkout(json!({"revision": id}))?;
         stopwatch.finish_checkout(&result);
         self.recorder
             .add_stages("checkout", stopwatch.start_time, &result);
@@ -91,7 +88,7 @@ impl Agent<'_> {
     /// Checks that `git status` lists a new file and an edit that keeps the size, since every handoff's is clean.
     pub(super) fn check_status_of_edits(&mut self) -> Result<()> {
         let discard_edits = json!({"revision": "HEAD", "force": true});
-        self.client.run("checkout", discard_edits.clone())?;
+        self.run_checkout(discard_edits.clone())?;
         let root = self.client.root.clone();
         read_git_status(&root)?;
         let file = self.get_files().read_file(0)?;

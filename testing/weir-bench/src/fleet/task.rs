@@ -182,12 +182,13 @@ impl WorkingTree<'_> {
         Ok(Some(File::new(relative_path, fs::read(path)?.into())))
     }
 
-    /// Makes the first changes of a task on the checked-out `base`.
+    /// Makes the first changes of a task on the checked-out `base`. Adds each new file to `created_paths` before it writes it.
     pub(super) fn begin_task(
         &self,
         plan: TaskPlan,
         base: Id,
         branch: String,
+        created_paths: &mut Vec<PathBuf>,
         random: &mut impl Rng,
     ) -> Result<Task> {
         let (task, old_files) = plan.build_task(base, branch, |key| self.read_file(key), random)?;
@@ -200,7 +201,10 @@ impl WorkingTree<'_> {
                 fs::remove_file(self.root.join(&old_file.path))?;
             }
             if let Some(file) = new_file {
-                let path = self.root.join(file.path);
+                let path = self.root.join(&file.path);
+                if old_files.get(&key).is_none_or(|old| old.path != file.path) {
+                    created_paths.push(path.clone());
+                }
                 if !old_files.contains_key(&key) {
                     fs::create_dir_all(path.parent().expect("the path is below root"))?;
                 }
