@@ -381,14 +381,17 @@ impl DaemonClient {
 
     /// Keeps the token from a daemon of another user.
     fn encode_request(&self, request: &Request) -> Vec<u8> {
-        if self
+        let mut request = request.clone();
+        // The wait for a daemon has used a part of `--timeout`.
+        if let Some(seconds) = &mut request.timeout_seconds {
+            *seconds = self.context.get_timeout().as_secs_f64();
+        }
+        if !self
             .daemon
             .is_some_and(|daemon| is_trusted_user(daemon.uid))
         {
-            return encode_message(request, &[]);
+            request.token_hash = request.token.take().as_deref().map(hash_token);
         }
-        let mut request = request.clone();
-        request.token_hash = request.token.take().as_deref().map(hash_token);
         encode_message(&request, &[])
     }
 

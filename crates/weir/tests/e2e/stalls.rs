@@ -11,6 +11,7 @@ use weir_node::WireClient;
 use weir_sync::NodeState;
 
 use crate::http::{Api, EventStream};
+use crate::identities::support::Host;
 use crate::support::hubs::{ChildProcess, block_on, generate_bytes, push_records};
 use crate::support::{Cluster, build_command, wait_until};
 use crate::tls::run_curl;
@@ -196,4 +197,23 @@ fn external_tools_show_that_a_hub_whose_fsync_blocks_is_unhealthy() {
     drop(tracer);
     wait_until("hub-1 is healthy", is_healthy);
     cluster.wait_for_state("hub-1", NodeState::Serving);
+}
+
+#[test]
+fn wait_for_the_daemon_counts_towards_the_timeout() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("waiting");
+    host.leaf.run_json(&["daemon", "stop"]);
+    let start_time = Instant::now();
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_secs(15));
+            host.leaf.run_json(&["daemon", "start"]);
+        });
+        let outcome = sandbox.try_json(&format!("--timeout 25 wait {}", "a".repeat(64)));
+        let duration = start_time.elapsed();
+        assert!(duration < Duration::from_secs(39), "{duration:?}");
+        outcome
+    });
+    assert_eq!(outcome.exit_status, Some(4));
 }
