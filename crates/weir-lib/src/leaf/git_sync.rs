@@ -18,7 +18,6 @@ use super::git_update::{
     build_position, convert_git_error, read_mounted_stats, read_ref_version,
     require_submodule_aliases,
 };
-use super::store_links::protect_unpushed_commits;
 use crate::operations::DEFAULT_BRANCH;
 use crate::operations::branch::check_branch_choice;
 use crate::text::escape_text;
@@ -488,9 +487,6 @@ pub(crate) fn finish_command(session: &Session, may_write: bool, context: &Conte
         return;
     }
     leaf.restore_token_file();
-    if may_write {
-        protect_unpushed_commits(leaf);
-    }
     let invalidate_refs = || -> ApiResult<()> {
         let entry = leaf.git_directories.get_entry(session.tree_root);
         // A command such as `pull` must not wait for one that is writing files.

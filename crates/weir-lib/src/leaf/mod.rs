@@ -50,7 +50,7 @@ use self::sandboxes::SandboxedTrees;
 pub use self::sandboxes::{ConfinedThread, SandboxedTree};
 pub use self::session::Session;
 use self::sink::OutboxSink;
-pub(crate) use self::store_links::{require_store_links, restore_deleted_leaf};
+pub(crate) use self::store_links::{confirm_unlinked_commit, protect_unpushed_commits, require_store_links, restore_deleted_leaf};
 pub(crate) use self::stored_token::StoredToken;
 use self::trees::TreeCache;
 pub(crate) use self::wait::WithoutMajority;
@@ -186,7 +186,7 @@ impl Leaf {
             leaf.adopt_trees(previous);
         }
         // An earlier release, or a process that was killed, has made no links.
-        store_links::protect_unpushed_commits(&leaf);
+        let _ = store_links::protect_unpushed_commits(&leaf);
         Ok(leaf)
     }
 

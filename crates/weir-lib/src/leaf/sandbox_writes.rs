@@ -21,6 +21,8 @@ use crate::{ApiError, ApiResult, Context, DEFAULT_TIMEOUT, ErrorCode};
 /// How long a commit that two other hubs have acknowledged may take to reach the leaf's hub.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long `status` waits for the hub's answer about the sandboxes' commits.
+const STATUS_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The outcome of pushing every sandbox's writes.
 #[derive(Default)]
@@ -59,13 +61,46 @@ fn count_unacknowledged_writes(node: &LeafHandle) -> u64 {
 
 impl Leaf {
     /// Returns how many writes of the sandboxes are known to be on no hub, or 0 in a sandbox.
-    pub(crate) fn count_unpushed_sandbox_writes(&self) -> u64 {
+    pub(crate) fn count_unpushed_sandbox_writes(&self, context: &Context) -> ApiResult<u64> {
         if self.is_sandboxed() {
-            return 0;
+            return Ok(0);
         }
-        let nodes = self.node.list_identities();
-        nodes.iter().map(count_unacknowledged_writes).sum::<u64>()
-            + self.sandboxes.lost_commit_count.load(Ordering::Relaxed)
+        let mut absent_ids = self.find_absent_sandbox_commits(context)?;
+        let (mut count, mut outbox_ids) = (0, BTreeSet::new());
+        for node in self.node.list_identities() {
+            let status = node.get_identity_status().unwrap_or_default();
+            if let (1.., Some(absent_ids)) = (status.unacknowledged_count, &absent_ids) {
+                // The identity may have been removed since it was listed.
+                let ids = list_unacknowledged_commits(&node).unwrap_or_default();
+                let is_stored = !ids.is_empty() && !ids.iter().any(|id| absent_ids.contains(id));
+                outbox_ids.extend(ids);
+                // A refused token never gets the acknowledgement again that a kill has lost.
+                if is_stored && status.refusal.is_some() {
+                    continue;
+                }
+            }
+            count += status.unacknowledged_count;
+        }
+        let lost_count = &self.sandboxes.lost_commit_count;
+        if let Some(absent_ids) = &mut absent_ids {
+            absent_ids.retain(|id| !outbox_ids.contains(id));
+            lost_count.store(absent_ids.len() as u64, Ordering::Relaxed);
+        }
+        Ok(count + lost_count.load(Ordering::Relaxed))
+    }
+
+    /// Returns the sandboxes' commits that the leaf's hub lacks, or `None` unless that answers at once. The node asks
+    /// about each commit once for each connection.
+    fn find_absent_sandbox_commits(&self, context: &Context) -> ApiResult<Option<BTreeSet<Id>>> {
+        if self.node.get_status()?.hub.is_none() {
+            return Ok(None);
+        }
+        let context = &context.restart(Some(STATUS_QUERY_TIMEOUT.min(context.get_timeout())));
+        let find_absent_ids = || {
+            let commits = list_sandbox_commits(self.node.store())?;
+            self.find_absent_manifests(commits.iter().map(|commit| commit.id).collect(), context)
+        };
+        Ok(find_absent_ids().ok())
     }
 
     /// Returns those of the manifests `ids` that this leaf shows, and its hub does not.

@@ -8,7 +8,7 @@
 //! | `NAME/git` | Its `.git` |
 //!
 //! Each has a [`Leaf`] of its own, which shares the node and the caches, and writes under the tree's token. Only a thread
-//! that is confined to `NAME` gets that value. The leaf's other code does not list such trees, and refuses to open them.
+//! that is confined to `NAME` opens the tree with it. The leaf's other code does not list such trees, and refuses to open them.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -150,6 +150,11 @@ impl SandboxedTree {
             })?;
             (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
+    }
+
+    /// Returns the leaf as the tree uses it, for work on the tree's private state that opens none of the sandbox's files.
+    pub(crate) fn get_unconfined_leaf(&self) -> &Leaf {
+        &self.leaf
     }
 
     /// Returns the node, for the tree's identity.
@@ -351,7 +356,7 @@ pub struct SandboxedTrees {
     /// The identities of removed trees. Each is kept until its outbox is empty.
     retired_identities: Mutex<Vec<LeafHandle>>,
     uncovered_directory: Arc<OnceLock<UncoveredDirectory>>,
-    /// How many commits the last push found on no hub and in no outbox.
+    /// How many commits the last push or status found on no hub and in no outbox.
     pub(super) lost_commit_count: AtomicU64,
 }
 

@@ -4,14 +4,18 @@
 //! command that finds those and no `.weir` makes a leaf of them.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::{self, DirEntry, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, DirEntryExt, MetadataExt, symlink};
+use std::os::unix::fs::{DirEntryExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use rustix::fs::Access;
+use rustix::io::Errno;
+use weir_format::Id;
 use weir_gitdir::GitDirectory;
-use weir_node::{ClientConfig, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
+use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
 use weir_os::confinement::run_unconfined;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_worktree::WorkingTree;
@@ -24,7 +28,7 @@ use super::sandboxes::{RECORD_EXTENSION, REMOVED_RECORD_EXTENSION, SANDBOX_DIREC
 use crate::location::is_trusted_user;
 use crate::operations::DEFAULT_BRANCH;
 use crate::secrets::exclude_from_commits;
-use crate::{ApiError, ApiResult, ErrorCode, PathContext};
+use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
 /// The links, in a [`LinkLocation`]. A lock on the location guards this and the next directory.
 pub(super) const LINK_DIRECTORY: &str = "leaf";
@@ -41,18 +45,44 @@ const LINKED_DIRECTORIES: [&str; 5] = [
     "offline-commits",
 ];
 
-/// Makes the links current, or deletes them if the hubs have every commit. A failure is only logged.
-pub(super) fn protect_unpushed_commits(leaf: &Leaf) {
+/// Makes the links current and durable, or deletes them if the hubs have every commit. It logs its error.
+pub(crate) fn protect_unpushed_commits(leaf: &Leaf) -> ApiResult<()> {
     if leaf.write_access.is_err() {
-        return;
+        return Ok(());
     }
     let result = match leaf.is_sandboxed() {
         true => (leaf.segment_links).link_through(leaf.node.store().get_durable_segment()),
         false => update_store_links(leaf),
     };
-    if let Err(error) = result {
-        tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits");
+    result
+        .inspect_err(|error| tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits"))
+}
+
+/// Confirms the new manifest `id`, whose links have failed with `link_error`, only once the hubs have acknowledged it.
+pub(crate) fn confirm_unlinked_commit(
+    id: Id,
+    link_error: &ApiError,
+    leaf: &Leaf,
+    context: &Context,
+) -> ApiResult<()> {
+    if leaf.node.get_status()?.unacknowledged_count == 0 {
+        return Ok(());
     }
+    let message = format!(
+        "{id:.12} is committed, but `git clean -ffdx` would delete it, since the links to the store have failed: {link_error}"
+    );
+    // An agent's own sandbox often has neither a writable `.git` nor a network, and must still commit.
+    let git_directory = leaf.segment_links.leaf_directory.with_file_name(".git");
+    if rustix::fs::access(&git_directory, Access::WRITE_OK) == Err(Errno::ROFS) {
+        context.report_notice(&message);
+        return Ok(());
+    }
+    if leaf.connectivity != Connectivity::Offline && leaf.push_manifest(id, context).is_ok() {
+        return Ok(());
+    }
+    Err(ApiError::new(ErrorCode::InvalidState, message)
+        .with_hint("run `weir push`, and commit with `--push` until that cause is removed")
+        .with_detail("id", id))
 }
 
 /// Links the log's new segments for the commands of all sandboxes of one leaf.
@@ -92,13 +122,30 @@ fn link_new_log_files(leaf_directory: &Path) -> io::Result<()> {
     let _lock = lock_directory(&location.path)?;
     let linked_names =
         BTreeSet::from_iter(list_entries(&destination)?.iter().map(DirEntry::file_name));
-    for entry in list_entries(&leaf_directory.join(LEAF_STORE_DIRECTORY))? {
-        let name = entry.file_name();
-        if !linked_names.contains(&name) {
-            allow_absence(fs::hard_link(entry.path(), destination.join(name)))?;
-        }
+    let source = leaf_directory.join(LEAF_STORE_DIRECTORY);
+    let mut names = Vec::from_iter(list_entries(&source)?.iter().map(DirEntry::file_name));
+    names.retain(|name| !linked_names.contains(name));
+    create_links(&names, &source, &destination)
+}
+
+/// Durably links the files `names` of `source` into `destination`, unless they have been deleted.
+fn create_links(names: &[OsString], source: &Path, destination: &Path) -> io::Result<()> {
+    if names.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    let link_and_sync = || {
+        create_directory(destination, 0o700)?;
+        for name in names {
+            allow_absence(fs::hard_link(source.join(name), destination.join(name)))?;
+        }
+        sync_directory(destination)
+    };
+    // The next call would not sync a link that exists.
+    link_and_sync().inspect_err(|_| {
+        for name in names.iter().filter(|name| source.join(name).exists()) {
+            let _ = fs::remove_file(destination.join(name));
+        }
+    })
 }
 
 fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
@@ -337,16 +384,8 @@ fn link_files(source: &Path, destination: &Path) -> io::Result<()> {
             fs::remove_file(link.path())?;
         }
     }
-    if !missing.is_empty() {
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(destination)?;
-    }
-    for (name, _) in missing {
-        allow_absence(fs::hard_link(source.join(&name), destination.join(&name)))?;
-    }
-    Ok(())
+    let names = Vec::from_iter(missing.into_iter().map(|(name, _)| name));
+    create_links(&names, source, destination)
 }
 
 /// Copies and does not move, since the deleted leaf's daemon may still append to the log.

@@ -1,6 +1,7 @@
 //! The cancellation of a closed fork, which `close --push` or a later `push` has the leader order.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use weir_format::Id;
 use weir_node::LEAF_DIRECTORY;
@@ -8,12 +9,12 @@ use weir_protocol::{BranchRequest, LandingKind, LandingRequest};
 use weir_sync::Request;
 
 use super::close::is_cancelled;
-use crate::leaf::{WithoutMajority, is_caused_by_exchange};
+use crate::leaf::{SandboxedTree, WithoutMajority, is_caused_by_exchange};
 use crate::text::format_count;
 use crate::tree_state::landing_log::find_status_on_hubs;
 use crate::tree_state::saved::{Durability, PendingCancellation, SavedTreeState};
 use crate::tree_state::unlanded::UnlandedCommit;
-use crate::{ApiError, ApiResult, Context, ErrorCode, Session};
+use crate::{ApiError, ApiResult, Context, ErrorCode, Leaf, Session};
 
 /// How many closes on branches that the leaf took for unprotected are kept, in case that was outdated.
 const MAX_PROVISIONAL_COUNT: usize = 32;
@@ -153,19 +154,16 @@ pub(super) fn cancel_fork(
     context: &Context,
 ) -> ApiResult<Option<bool>> {
     let (fork_id, closing_id) = (cancellation.fork_id, cancellation.closing_id);
+    let leaf = session.leaf;
+    if leaf.is_sandboxed() {
+        // A kill must not lose the acknowledgement, without which the close has no effect in other trees.
+        leaf.wait_until_durable(leaf.node.begin_request(Request::Flush))?;
+    }
     let mut result = Ok(None);
-    if session.leaf.is_protected(&cancellation.branch, context)? {
-        let request = LandingRequest {
-            source: closing_id,
-            branch: cancellation.branch.clone(),
-            message: None,
-            limits: Default::default(),
-            requested_by: None,
-            kind: LandingKind::Cancellation,
-        };
-        result = match session.leaf.land(request, WithoutMajority::Fail, context) {
+    if leaf.is_protected(&cancellation.branch, context)? {
+        result = match request_cancellation(cancellation, leaf, context) {
             Err(error) if is_caused_by_exchange(&error) => return Err(error),
-            result => result.and_then(is_cancelled).map(Some),
+            result => result.map(Some),
         };
     }
     let is_pending = |error: &ApiError| error.retryable || error.code == ErrorCode::Unauthenticated;
@@ -190,4 +188,92 @@ pub(super) fn cancel_fork(
             .with_detail("id", closing_id)
             .with_detail("cancelled", None::<bool>))
     })
+}
+
+/// Returns false if the fork has landed.
+fn request_cancellation(
+    cancellation: &PendingCancellation,
+    leaf: &Leaf,
+    context: &Context,
+) -> ApiResult<bool> {
+    let request = LandingRequest {
+        source: cancellation.closing_id,
+        branch: cancellation.branch.clone(),
+        message: None,
+        limits: Default::default(),
+        requested_by: None,
+        kind: LandingKind::Cancellation,
+    };
+    is_cancelled(leaf.land(request, WithoutMajority::Fail, context)?)
+}
+
+/// The pending cancellations of some sandboxes, which a command of the host completes under their tokens.
+pub(super) struct SandboxCancellations(Vec<(Arc<SandboxedTree>, Vec<PendingCancellation>)>);
+
+impl SandboxCancellations {
+    /// Reads those of `trees`, without a request to their servers. A damaged state fails only its own tree's commands.
+    pub(super) fn load(trees: Vec<Arc<SandboxedTree>>) -> Self {
+        let load_tree = |tree: Arc<SandboxedTree>| {
+            let state = SavedTreeState::load(&tree.get_uncovered_root().join(LEAF_DIRECTORY));
+            Some((tree, state.ok()?.pending_cancellations))
+        };
+        Self(trees.into_iter().filter_map(load_tree).collect())
+    }
+
+    /// Has the leader order each, once the trees' outboxes are pushed. Returns the first error after it has tried all trees.
+    pub(super) fn complete(&self, context: &Context) -> ApiResult<()> {
+        let mut first_error = None;
+        for (tree, cancellations) in &self.0 {
+            let result = (cancellations.iter())
+                .try_for_each(|cancellation| cancel_sandbox_fork(cancellation, tree, context));
+            match result {
+                Err(error) if error.retryable => return Err(error),
+                result => first_error = first_error.or(result.err()),
+            }
+        }
+        first_error.map_or(Ok(()), Err)
+    }
+}
+
+/// After any error `cancellation` stays pending, so that the sandbox's own `push` reports that too.
+fn cancel_sandbox_fork(
+    cancellation: &PendingCancellation,
+    tree: &SandboxedTree,
+    context: &Context,
+) -> ApiResult<()> {
+    let (leaf, root) = (tree.get_unconfined_leaf(), &tree.get_uncovered_root());
+    let (session, context) = (&Session::new(leaf, root), &context.for_host_command(root));
+    let (fork_id, closing_id) = (cancellation.fork_id, cancellation.closing_id);
+    let cancel = || {
+        if !leaf.is_protected(&cancellation.branch, context)? {
+            return Ok(());
+        }
+        if is_closing_lost(closing_id, &cancellation.branch, session, context)? {
+            let message = "the hubs have lost the close";
+            return Err(ApiError::new(ErrorCode::HistoryMissing, message));
+        }
+        match request_cancellation(cancellation, leaf, context) {
+            Err(error) if error.code == ErrorCode::Incompatible => Ok(()),
+            // The sandbox's own `push` says that the fork had landed.
+            Ok(false) => Ok(()),
+            result => result.and_then(|_| remove_cancellations(&[closing_id], session)),
+        }
+    };
+    match cancel() {
+        Err(error) if is_caused_by_exchange(&error) => Err(error),
+        Err(error) if !tree.is_removed() => {
+            let message = format!(
+                "{} has closed {fork_id:.12}, but no majority of the hubs has confirmed the cancellation: {error}",
+                tree.directory.display()
+            );
+            Err(match error.retryable {
+                true => ApiError::new(ErrorCode::OutcomeUnknown, message)
+                    .with_hint("run the command again"),
+                false => ApiError::new(ErrorCode::InvalidState, message).with_hint(
+                    "run `weir push` in that tree, after `weir worktree set-token` if its token is refused, or remove it with `--force`",
+                ),
+            })
+        }
+        _ => Ok(()),
+    }
 }

@@ -57,6 +57,7 @@ pub use self::outcome::CommitResult;
 pub use self::registry::{OPERATION_NAMES, OperationVisitor, visit_operation};
 pub(crate) use crate::history::hub_queries::build_leaf_query_config;
 use crate::leaf::commit_marker::CommitMarker;
+use crate::leaf::{confirm_unlinked_commit, protect_unpushed_commits};
 pub use crate::tree_state::record::{OperationRecord, get_time_microseconds};
 pub use crate::tree_state::unlanded::UnlandedCommit;
 use crate::{ApiError, ApiResult, Context, ErrorCode, LocalPath, Session};
@@ -127,7 +128,14 @@ pub fn run_operation<R: Operation>(
         tracing::warn!(%error, "cannot delete the marker of a finished commit");
     }
     let (start_time, earlier_duration) = (Instant::now(), *session.git_duration.lock());
-    crate::leaf::finish_command(session, request.get_access() != Access::Query, context);
+    let may_write = request.get_access() != Access::Query;
+    let link_error = may_write.then(|| protect_unpushed_commits(session.leaf).err());
+    crate::leaf::finish_command(session, may_write, context);
+    if let (Ok(_), Some(error)) = (&result, link_error.flatten())
+        && let Some(id) = session.sink.get_last_manifest_id()
+    {
+        confirm_unlinked_commit(id, &error, session.leaf, context)?;
+    }
     if let Some(timings) = result.as_mut().ok().and_then(R::get_timings) {
         timings.insert(
             "git".to_owned(),

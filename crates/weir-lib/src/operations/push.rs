@@ -5,7 +5,7 @@ use weir_format::{Id, escape_path};
 use weir_protocol::{LandingKind, LandingOutcome, LandingRequest};
 
 use super::branch::has_name_collision;
-use super::cancellation::{cancel_forks, list_pending_cancellations};
+use super::cancellation::{SandboxCancellations, cancel_forks, list_pending_cancellations};
 use super::continuation::run_resumably;
 use super::imported_tags::create_queued_tags;
 use super::worktree::read_token_file;
@@ -110,12 +110,15 @@ impl Operation for PushRequest {
                 record.remove_attempt()?;
             }
             let add_result = |error: ApiError| error.with_detail("pushed", &result);
+            let sandbox_cancellations = SandboxCancellations::load(session.leaf.sandboxes.list());
             let sandbox_push = session
                 .leaf
                 .push_sandbox_writes(context)
                 .map_err(add_result)?;
+            let cancellation_result = sandbox_cancellations.complete(context);
             sandbox_push
                 .require_success(session.leaf)
+                .and(cancellation_result)
                 .map_err(add_result)?;
             if result.acknowledged_by.is_empty() {
                 result.acknowledged_by = sandbox_push.acknowledged_by;

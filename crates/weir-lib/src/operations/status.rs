@@ -183,7 +183,7 @@ impl Operation for StatusRequest {
             repaired_file_count: session.get_repaired_file_count(),
             summary: VisibleSummary::from(&store_status),
             unacknowledged_count: node.unacknowledged_count
-                + session.leaf.count_unpushed_sandbox_writes(),
+                + session.leaf.count_unpushed_sandbox_writes(context)?,
             damaged_count: store_status.damaged_count,
             scope: node.scope,
             connection: ConnectionStatus {

@@ -86,3 +86,17 @@ fn external_tools_show_that_a_manifest_waits_for_a_slow_sync_of_its_record() {
     };
     assert!(preparation.lines().any(has_returned), "{trace}");
 }
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_commit_syncs_the_links_to_its_log() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("file", "content");
+    let trace = trace_command(&cluster, &agent, &["commit", "-m", "Add"]);
+    for directory in ["weir", "weir/leaf", "weir/leaf/store", "weir/leaf/state"] {
+        let argument = format!("/agent/.git/{directory}>");
+        let is_sync = |line: &str| line.contains("fsync(") && line.contains(&argument);
+        assert!(trace.lines().any(is_sync), "{directory}: {trace}");
+    }
+}

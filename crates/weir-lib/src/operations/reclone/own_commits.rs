@@ -1,5 +1,6 @@
 //! The commits that a leaf and its sandboxes made, which its new store must push again if the hubs lose them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 
 use weir_format::{Id, Kind, Origin};
@@ -10,6 +11,9 @@ use crate::ApiResult;
 
 /// How many of the latest commits that the new store does not show are remembered, in case it fetches them later.
 const MAX_ABSENT_COMMIT_COUNT: usize = 1024;
+
+/// How many of its sandboxes' latest commits a full leaf remembers although it remembers their children.
+const MAX_SANDBOX_ANCESTOR_COUNT: usize = 1 << 16;
 
 pub(super) struct OwnCommits {
     /// Oldest first.
@@ -65,7 +69,8 @@ pub(super) fn select_inherited(ids: &[Id], new_store: &Store) -> ApiResult<Vec<I
     Ok(selected)
 }
 
-/// Returns the [`select_inherited`] of each owner's `commits`, and those for which `is_copied` holds.
+/// Returns the [`select_inherited`] of each owner's `commits`, and those for which `is_copied` holds. A full leaf also
+/// keeps their ancestors among `commits`, since its reclone pushes each other lost manifest under its own token (I16).
 pub(super) fn select_inherited_sandbox_commits(
     commits: &[SandboxCommit],
     is_copied: impl Fn(Id) -> bool,
@@ -78,9 +83,21 @@ pub(super) fn select_inherited_sandbox_commits(
             .or_default()
             .push(commit.id);
     }
-    for (owner, ids) in ids_by_owner {
-        let ids = select_inherited(&ids, new_store)?.into_iter();
-        selected.extend(ids.map(|id| SandboxCommit { id, owner }));
+    let mut latest_commits = Vec::new();
+    for commit in commits.iter().filter(|_| !new_store.is_scoped()) {
+        let info = new_store.get_manifest_info(commit.id)?;
+        latest_commits.extend(info.map(|info| (Reverse(info.ordinal), commit.id)));
+    }
+    latest_commits.sort_unstable();
+    latest_commits.truncate(MAX_SANDBOX_ANCESTOR_COUNT);
+    let latest_ids = HashSet::<_>::from_iter(latest_commits.into_iter().map(|(_, id)| id));
+    for (owner, mut ids) in ids_by_owner {
+        let required_ids = HashSet::<_>::from_iter(select_inherited(&ids, new_store)?);
+        let mut visited_ids = HashSet::new();
+        ids.retain(|id| {
+            (required_ids.contains(id) || latest_ids.contains(id)) && visited_ids.insert(*id)
+        });
+        selected.extend(ids.into_iter().map(|id| SandboxCommit { id, owner }));
     }
     selected.extend(commits.iter().filter(|commit| is_copied(commit.id)));
     Ok(selected)

@@ -23,6 +23,7 @@ use super::{
 };
 use crate::leaf::{SandboxedTree, create_git_directory, stage_git_directory};
 use crate::location::SANDBOX_MARKER_FILE;
+use crate::operations::cancellation::SandboxCancellations;
 use crate::operations::checkout::update_tree;
 use crate::operations::{DEFAULT_BRANCH, build_usage_error};
 use crate::secrets::exclude_from_commits;
@@ -300,12 +301,14 @@ pub(super) fn remove_tree(
     } else {
         tree.mount_private_view()?;
         check_nested_trees(NestedContent::find_in_sandbox(&tree.root, &tree.directory)?)?;
+        let cancellations = SandboxCancellations::load(vec![tree.clone()]);
         let context = &context.for_host_command(&tree.root);
         tree.run_confined(|leaf| {
             drain_outbox(&tree, leaf, context)?;
             require_no_lost_work(&Session::new(leaf, &tree.root), context)
         })
         .map_err(|error| error.replace_path(&tree.root, &tree.directory))?;
+        cancellations.complete(context)?;
     }
     let unpushed = tree.list_unpushed_commits()?;
     let directory = tree.directory.clone().into();

@@ -332,3 +332,21 @@ fn unpushed_commit_survives_a_clean_in_another_repository_without_a_state_direct
         "git clean -ffdx deletes commits that have no links"
     );
 }
+
+#[test]
+fn commit_whose_links_fail_is_confirmed_only_once_it_is_pushed() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    bob.write_file(".git/weir/leaf", "");
+    bob.write_file("library.txt", "unlinked\n");
+    let error = (bob.try_json(&["commit", "-m", "Work"])).expect_error(1, "invalid_state");
+    assert!(get_string(&error, "hint").contains("weir push"), "{error}");
+    assert_eq!(bob.run_json(&["status"])["id"], error["id"]);
+    bob.run_json(&["push"]);
+    assert_eq!(read_from_main(&alice, "library.txt"), "unlinked\n");
+
+    bob.run_json(&["daemon", "start"]);
+    bob.write_file("library.txt", "sent by the daemon\n");
+    bob.run_json(&["commit", "-m", "More"]);
+    assert_eq!(bob.run_json(&["status"])["unacknowledged_count"], 0);
+}

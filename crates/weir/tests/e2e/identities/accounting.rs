@@ -485,3 +485,99 @@ fn a_tree_reports_a_lost_landing_whose_commit_a_reclone_has_dropped() {
     assert_eq!(error["lost"], json!([id]));
     agent.run_json(&["push"]);
 }
+
+#[test]
+fn a_full_leaf_discards_the_lost_ancestors_that_a_sandbox_made_before_a_reclone() {
+    let Some(host) = Host::start() else { return };
+    set_write_token(&host);
+    let sandbox = host.add_sandbox("removed");
+    create_backup(&host.cluster);
+    let first_id = push_task(&sandbox, "task");
+    sandbox.commit_file("second", "2", "--push");
+    host.remove_sandbox(&sandbox, &[]).expect_success();
+    host.leaf.run_json(&["reclone"]);
+    host.remote.run_json(&["daemon", "stop"]);
+    host.leaf.run_json(&["daemon", "stop"]);
+    restore_hubs(&host.cluster);
+
+    host.leaf.run_json(&["reclone", "--discard-removed"]);
+    host.leaf.run_json(&["reclone"]);
+    assert!(!is_on_hub(&host, &first_id));
+    let outcome = host.leaf.try_json(&["--timeout=0.3", "wait", &first_id]);
+    outcome.expect_error(4, "timeout");
+}
+
+#[test]
+fn the_status_of_a_leaf_counts_the_lost_commits_of_a_sandbox_without_a_push() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    lose_removed_tree_commits(&host, false);
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("status counts both commits", || {
+        count_unacknowledged_writes(&host) == 2
+    });
+}
+
+#[test]
+fn a_kill_loses_no_acknowledgement_of_a_confirmed_close() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let [author, other] = ["author", "other"].map(|name| host.add_sandbox(name));
+    let id = push_task(&author, "task");
+    author.run_json("close task --push");
+    host.leaf.kill_daemon();
+    host.cluster.stop();
+    host.leaf.run_json(&["daemon", "start"]);
+    assert_eq!(count_unacknowledged_writes(&host), 0);
+    let heads = other.run_json("heads --open --branch task");
+    assert!(!heads.to_string().contains(&id), "{heads}");
+}
+
+#[test]
+fn the_status_of_a_leaf_counts_no_stored_commit_of_a_revoked_token_after_a_kill() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    push_task(&host.add_sandbox("author"), "task");
+    host.leaf.kill_daemon();
+    host.revoke_token("author");
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("status counts no write", || {
+        count_unacknowledged_writes(&host) == 0
+    });
+}
+
+#[test]
+fn the_push_of_a_leaf_and_the_removal_of_a_tree_cancel_the_forks_that_a_sandbox_has_closed() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let sandbox = host.add_sandbox("agent");
+    let close_fork = |path: &str| {
+        let id = sandbox.commit_file(path, "fork", "");
+        sandbox.run_script(&format!("weir close {id}; weir checkout main"));
+        wait_until("the close is acknowledged", || {
+            sandbox.run_json("status")["unacknowledged_count"] == 0
+        });
+        id
+    };
+    let id = close_fork("first");
+    host.revoke_token("agent");
+    let outcomes = [
+        host.leaf.try_json(&["push"]),
+        host.remove_sandbox(&sandbox, &[]),
+    ];
+    for outcome in outcomes {
+        let error = outcome.expect_error(1, "invalid_state");
+        assert!(get_string(&error, "message").contains(&id[..12]), "{error}");
+    }
+    let token_path = host.create_token("next", &[]);
+    let directory = sandbox.directory.to_str().unwrap();
+    (host.leaf).run_json(&["worktree", "set-token", directory, "--token-file", &token_path]);
+    host.leaf.run_json(&["push"]);
+    // A pending cancellation would need a majority of the hubs.
+    host.cluster.kill_hub("hub-2");
+    host.remove_sandbox(&sandbox, &["--timeout=10"]).expect_success();
+}
