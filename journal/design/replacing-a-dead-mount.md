@@ -33,6 +33,20 @@ A process in a chroot cannot make its namespace private, and falls back to detac
 | Name the dead mount's device in the new one | Device numbers are reused at once |
 | **Name its unique mount id, in the new mount's source** | Chosen. The last eight ids are carried along. `df` shows a source such as `weir:2147483700` |
 
+## The mounts below it
+
+Detaching a mount detaches those below it. No option was timed.
+
+| Mount | Option | Verdict |
+|---|---|---|
+| Any | Keep the FUSE connection open across the kill | No mount would change. But another process must hold every connection, and the next server must answer the lost requests |
+| Another file system, or a mask | **Copy it into the new mount** | Chosen. The only way to it is a lookup in the dead mount, which succeeds while the kernel has the path cached. Creating files did not spoil that in a trial; a `chmod` of a directory did |
+| | **A mount without a server, if that lookup fails** | Chosen. `ENOTCONN` is better than writes to the covered directory, or a mask that is gone |
+| A nested tree | Copy it | Its server keeps its state in the dead mount |
+| | **A dead mount, and then a new server** | Chosen. The old server exits without unmounting, since the outer one finds the tree in the mount table |
+| The daemon's view of a sandbox | Copy it | It would depend on the cache |
+| | **Bind it from the sandbox's view** | Chosen. A new request gives the server its root again |
+
 ## What went wrong
 
 The check for a server of another namespace first ran inside the private one, where it always held. Each command then waited 10 s before it started a server.

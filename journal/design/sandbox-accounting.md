@@ -23,6 +23,6 @@ None was timed; each loser fails on a case.
 
 A hub may lack for a moment what two others have acknowledged, so `push` asks for two seconds before it calls a commit lost. A wrong verdict costs a repeated command.
 
-## Left
+## `status`
 
-`status` makes no request, so it counts the commits that restored hubs have lost only after a `push` has found them.
+At first it made no request, and so [missed the commits that restored hubs had lost](../bugs/shared-leaves/status-missed-lost-sandbox-commits.md). It now asks the same question as `push`.

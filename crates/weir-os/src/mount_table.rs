@@ -18,6 +18,14 @@ struct Mount {
     is_read_only: bool,
 }
 
+/// A mount on a file or directory below the root of another.
+pub struct Submount<'a> {
+    /// The mount point, relative to that root.
+    pub path: &'a Path,
+    /// Those of the mounts below it that show files of the outer mount's file system, relative to `path`.
+    pub bound_paths: Vec<&'a Path>,
+}
+
 /// The file that a path leads to.
 struct MountedFile<'a> {
     device: &'a [u8],
@@ -46,6 +54,51 @@ impl MountTable {
     /// Returns where the mount with `id` is.
     pub fn find_mount_point(&self, id: u64) -> Option<&Path> {
         Some(&self.0.iter().find(|mount| mount.id == id)?.mount_point)
+    }
+
+    /// Returns how many mounts are stacked at the canonical `path`.
+    pub fn count_mounts_at(&self, path: &Path) -> usize {
+        let mounts = self.0.iter();
+        mounts.filter(|mount| mount.mount_point == path).count()
+    }
+
+    /// Lists the mounts that are directly on files of the mount with `id`, and that no other of them hides.
+    pub fn list_submounts(&self, id: u64) -> Vec<Submount<'_>> {
+        let Some(outer) = self.0.iter().find(|mount| mount.id == id) else {
+            return Vec::new();
+        };
+        let children = self.0.iter().filter(|mount| mount.parent_id == id);
+        let mut mount_points = Vec::from_iter(children.map(|mount| &*mount.mount_point));
+        mount_points.retain(|path| *path != outer.mount_point);
+        mount_points.sort();
+        mount_points.dedup_by(|path, previous| path.starts_with(previous));
+        let binds = Vec::from_iter(self.0.iter().filter(|mount| mount.device == outer.device));
+        let submounts = mount_points.into_iter().filter_map(|mount_point| {
+            let bound_paths =
+                (binds.iter()).filter_map(|bind| bind.mount_point.strip_prefix(mount_point).ok());
+            Some(Submount {
+                path: mount_point.strip_prefix(&outer.mount_point).ok()?,
+                bound_paths: bound_paths.collect(),
+            })
+        });
+        submounts.collect()
+    }
+
+    /// Iterates over the mount points of the file system `device`, apart from those at which it is stacked on another one.
+    pub fn iterate_unstacked_mounts<'a>(
+        &'a self,
+        device: &'a [u8],
+    ) -> impl Iterator<Item = &'a Path> {
+        let is_stacked = |mount: &Mount| {
+            self.0.iter().any(|parent| {
+                parent.id == mount.parent_id
+                    && parent.mount_point == mount.mount_point
+                    && parent.device != mount.device
+            })
+        };
+        let mounts = self.0.iter();
+        (mounts.filter(move |mount| mount.device == device && !is_stacked(mount)))
+            .map(|mount| &*mount.mount_point)
     }
 
     /// Iterates over the paths that lead to the root directory of the file system `device`, which is `MAJOR:MINOR`.

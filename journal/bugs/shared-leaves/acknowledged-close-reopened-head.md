@@ -8,8 +8,8 @@
 
 **Fix.** Every leaf asks, on each new connection and then every five seconds.
 
-**Left.** After such a restart the head is open until a hub has answered. `status` counts the write until its tree has a valid token.
+That left the head open until a hub had answered. So a sandbox's `close --push`, and a `push` after a `close`, now sync the acknowledgement before they confirm it.
 
-**Cost.** Not timed. One query per interval, only while a manifest is withheld.
+**Cost.** Not timed. One query per interval, only while a manifest is withheld, and one fsync for each close of a sandbox.
 
-**Test.** `an_acknowledged_close_stays_in_effect_after_a_kill_and_a_revocation` in `crates/weir/tests/e2e/identities/accounting.rs`.
+**Tests.** `a_kill_loses_no_acknowledgement_of_a_confirmed_close` and `an_acknowledged_close_stays_in_effect_after_a_kill_and_a_revocation` in `crates/weir/tests/e2e/identities/accounting.rs`.

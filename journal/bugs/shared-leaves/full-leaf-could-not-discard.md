@@ -8,7 +8,7 @@
 
 **Fix.** The discarded commits are exempt from that check, like [the copied ones](reclone-pushed-sandbox-commit.md).
 
-**Left.** A full leaf keeps a commit on which another lost manifest depends. It also keeps the ancestors of a discarded commit that an earlier reclone has stopped recording as a sandbox's.
+**Left.** A full leaf keeps a commit on which another lost manifest depends. It also [kept unrecorded ancestors](discard-kept-unrecorded-ancestors.md).
 
 **Cost.** Not timed. One more query to the hub.
 

@@ -11,7 +11,7 @@ That step deletes no link, since git may be deleting the store at that moment. A
 
 **The first fix** left those links to the daemon's maintenance, once per heartbeat. If the daemon stopped before that, a commit in a new segment never got one, and a clean lost it silently: in 3 of the tester's 5 runs. New segments are common on a new leaf, whose first ones are small. Linking at shutdown would not have covered a kill.
 
-**Left.** git deletes the sandboxes' uncommitted edits, as it does those of any nested repository. If a link cannot be made, the daemon logs a warning and confirms the commit, as for the leaf's own, and the next command that may write tries again.
+**Left.** git deletes the sandboxes' uncommitted edits, as it does those of any nested repository. A link that fails is [another bug](commit-confirmed-without-durable-links.md).
 
 **Cost.** One comparison for a sandbox's command, and a thread and two directory listings for each new segment. A copy of a shared leaf's `.git` includes the store.
 

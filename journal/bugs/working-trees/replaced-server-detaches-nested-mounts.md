@@ -1,11 +1,16 @@
-# Replacing a killed server detaches the mounts below its tree
+# Replacing a killed server detached the mounts below its tree
 
-**Open. Found by** a tester (a model). 0.6.0 has it too.
+**Found by** a tester (a model). 0.6.0 has it too.
 
-**How it shows.** A mounted tree lies in an ignored directory of another, whose server is killed. The inner path is then an empty, writable directory until a command mounts it again, and a write there blocks that. Its edits survive. A user's own mount below the tree goes too.
+**How it showed.** A mounted tree lay in an ignored directory of another, whose server was killed. The inner path was then an empty, writable directory until a command mounted it again, and a write there blocked that. A user's own mount below the tree went too, with the files of a tmpfs. In a sandbox's view, the host's mask over a file was gone.
 
-**Cause,** from the mount table. Detaching the dead mount detaches those below it, and the new one gets only `.weir` and `.git`.
+**Cause.** Detaching the dead mount detaches those below it, and the new one got only `.weir` and `.git`.
 
-**No fix was tried.** The likeliest is to clone the other mounts into the new one before it is attached.
+**Fix.** The new mount [gets a replacement for each](../../design/replacing-a-dead-mount.md#the-mounts-below-it) before it is attached: a copy, or else a dead mount. The new server then starts those of the nested trees.
 
-**Test:** `nested_tree_stays_mounted_when_the_server_of_the_outer_one_is_replaced`, an expected failure.
+**Left.** A dead mount has no mount points, so a tree in a nested tree still shows an empty directory until its next command. A copy is private, and gets no propagation.
+
+**Cost.** One more reading of the mount table at a replacement, and one `fstatfs` a second in each server. Not timed.
+
+**Tests.** `nested_tree_stays_mounted_when_the_server_of_the_outer_one_is_replaced` and `other_mounts_below_a_tree_are_kept_or_disconnected_when_its_server_is_replaced` in `crates/weir/tests/e2e/working_tree/mount_points.rs`.
+The first was an expected failure that required the inner files as soon as the outer ones were back. It now allows `ENOTCONN` meanwhile, as for any killed server, polls the path throughout three kills, and checks the inner tree's edit.

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use weir_worktree::mount::is_tree_attached;
+
 use super::Session;
 use crate::{ApiError, ApiResult, Context, ErrorCode};
 
@@ -17,7 +19,12 @@ impl Session<'_> {
         context: &Context,
     ) -> ApiResult<()> {
         let has_lost_mount = || match self.leaf.trees.open_tree(self.tree_root) {
-            Ok(tree) => tree.is_disconnected(),
+            // The daemon's view of a sandbox is detached with the leaf's first tree, while its server runs on.
+            Ok(tree) => {
+                tree.is_disconnected()
+                    || (self.leaf.is_sandboxed()
+                        && !is_tree_attached(self.tree_root).unwrap_or(false))
+            }
             Err(error) => error.code == ErrorCode::Unavailable,
         };
         if result.is_ok() || !has_lost_mount() {

@@ -50,7 +50,9 @@ use self::sandboxes::SandboxedTrees;
 pub use self::sandboxes::{ConfinedThread, SandboxedTree};
 pub use self::session::Session;
 use self::sink::OutboxSink;
-pub(crate) use self::store_links::{confirm_unlinked_commit, protect_unpushed_commits, require_store_links, restore_deleted_leaf};
+pub(crate) use self::store_links::{
+    confirm_unlinked_commit, protect_unpushed_commits, require_store_links, restore_deleted_leaf,
+};
 pub(crate) use self::stored_token::StoredToken;
 use self::trees::TreeCache;
 pub(crate) use self::wait::WithoutMajority;

@@ -34,7 +34,7 @@ use weir_worktree::begin_sandbox_deletion;
 use weir_worktree::mount::{
     PUBLIC_DIRECTORY, UncoveredDirectory, detach_exports, export_tree, has_server, is_served,
     is_server_paused, is_tree_attached, kill_server, prepare_private_view, read_device,
-    read_host_path, unmount_deleted_tree, unmount_tree,
+    read_host_path, reattach_private_view, unmount_deleted_tree, unmount_tree,
 };
 
 use super::Leaf;
@@ -243,7 +243,12 @@ impl SandboxedTree {
 
     fn start_server(&self) -> ApiResult<()> {
         // Unmounting a leaf's first tree detaches the mounts in its `.weir`.
-        if is_served(&self.root) && !is_tree_attached(&self.root).with_path(&self.root)? {
+        if is_served(&self.root)
+            && !is_tree_attached(&self.root).with_path(&self.root)?
+            && !reattach_private_view(&self.root, &self.directory)
+                .inspect_err(|error| tracing::warn!(%error, "cannot keep a tree's server"))
+                .unwrap_or(false)
+        {
             unmount_tree(&self.root)?;
         }
         start_mount_server(&self.root)?;

@@ -15,7 +15,9 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 use weir_format::Id;
 use weir_gitdir::GitDirectory;
-use weir_node::{ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle};
+use weir_node::{
+    ClientConfig, Connectivity, LEAF_CONFIG_FILE, LEAF_DIRECTORY, LEAF_STORE_DIRECTORY, LeafHandle,
+};
 use weir_os::confinement::run_unconfined;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
 use weir_worktree::WorkingTree;
@@ -54,8 +56,9 @@ pub(crate) fn protect_unpushed_commits(leaf: &Leaf) -> ApiResult<()> {
         true => (leaf.segment_links).link_through(leaf.node.store().get_durable_segment()),
         false => update_store_links(leaf),
     };
-    result
-        .inspect_err(|error| tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits"))
+    result.inspect_err(
+        |error| tracing::warn!(%error, "`git clean -ffdx` may delete unpushed commits"),
+    )
 }
 
 /// Confirms the new manifest `id`, whose links have failed with `link_error`, only once the hubs have acknowledged it.

@@ -106,7 +106,9 @@ impl ContentService {
             .spawn(evict_objects)
             .at_path("start a thread for", &path)?;
         let served = contents.clone();
-        let listener = Listener::start(&path, move |channel| served.answer_request(channel));
+        let listener = Listener::start(&path, Default::default(), move |channel| {
+            served.answer_request(channel)
+        });
         Ok(Self {
             contents,
             _listener: listener.at_path("listen on", &path)?,

@@ -6,9 +6,11 @@
 //! | `.weir` | The tree's state | Only [`PUBLIC_DIRECTORY`], read-only |
 //! | `.git` | A directory beside the root | The same, with the links to the shared packs mounted read-only in it |
 
+use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
@@ -23,9 +25,13 @@ use weir_gitdir::{ALTERNATE_DIRECTORY, LINK_MOUNT_DIRECTORY};
 use weir_os::files::allow_absence;
 use weir_os::mount_table::MountTable;
 
-use super::find_dead_mount;
-use super::server::{StagedMount, check_has_no_files, is_attached, open_path};
+use super::protocol::ControlRequest;
+use super::server::{
+    StagedMount, Submount, attach_mounts, check_has_no_files, detach_mount, is_attached,
+    open_dead_mount, open_path,
+};
 use super::supervision::is_server_absent;
+use super::{connect_if_served, find_dead_mount};
 use crate::Result;
 use crate::disk::is_mount_point;
 use crate::error::IoContext;
@@ -36,6 +42,8 @@ pub const PUBLIC_DIRECTORY: &str = ".weir/public";
 const STAGING_DIRECTORY: &str = ".weir/mount/export";
 /// A symlink to the sandbox's view, which is only read.
 const HOST_PATH_LINK: &str = ".weir/host-path";
+/// How many views of killed servers, and the live one, are stacked at a sandbox's directory unless sandboxes use more.
+const MAX_STACKED_EXPORT_COUNT: usize = 8;
 
 /// Returns where the host's processes see the tree that the daemon has at `root`.
 pub(crate) fn find_host_path(root: &Path) -> PathBuf {
@@ -105,6 +113,26 @@ pub fn prepare_private_view(root: &Path, git_directory: &Path, directory: &Path)
     prepare().at_path("mount .git in", root)
 }
 
+/// Mounts the daemon's view at `root` again from the sandbox's view at `directory`, after it was detached with the leaf's
+/// first tree. Returns false unless the tree's server has that view, and knows the request.
+pub fn reattach_private_view(root: &Path, directory: &Path) -> Result<bool> {
+    let (Some(connection), Ok(device)) = (connect_if_served(root)?, read_device(directory)) else {
+        return Ok(false);
+    };
+    let request = ControlRequest::SetRoot(device, root.as_os_str().as_bytes().to_vec().into());
+    if connection.version < 2 || !connection.send_request::<bool>(&request)? {
+        return Ok(false);
+    }
+    let attach = || {
+        let staging_path = root.join(STAGING_DIRECTORY);
+        let staged = StagedMount::prepare(&staging_path)?;
+        bind_directory(directory, &staging_path, MOUNT_ATTR_NOSYMFOLLOW)?;
+        bind_directory(&root.join(".weir"), &staging_path.join(".weir"), 0)?;
+        attach_mounts(&staged.clone_mounts()?, root)
+    };
+    attach().map(|()| true).at_path("mount", root)
+}
+
 /// Gives the tree whose daemon's view is `root` its sandbox's view at `directory`, unless it has that.
 ///
 /// The mount of a killed server stays beneath the new one, since only a mount on top of it reaches the sandboxes that
@@ -125,12 +153,15 @@ pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
         if is_tree_attached(directory)? {
             return Err(io::Error::other("another tree is mounted there"));
         }
+        let submounts = Submount::list(open_dead_mount(directory)?.as_ref())?;
         // A running sandbox must never see the files without `.weir` and `.git`.
         let staging_path = root.join(STAGING_DIRECTORY);
         let staged = StagedMount::prepare(&staging_path)?;
         bind_directory(root, &staging_path, 0)?;
         bind_metadata(root, &staging_path)?;
+        Submount::attach_all(&submounts, &staging_path);
         let mounts = staged.clone_mounts()?;
+        detach_unused_exports(directory)?;
         let flags =
             MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
         move_mount(&mounts, "", open_path(directory)?, "", flags)?;
@@ -140,6 +171,34 @@ pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
         )?)
     };
     export().at_path("mount the tree at", directory)
+}
+
+/// Detaches the topmost dead views at `directory` until one more fits [`MAX_STACKED_EXPORT_COUNT`], or a sandbox has bound
+/// the topmost one. The lower ones stay, since a sandbox in another PID namespace cannot be found.
+fn detach_unused_exports(directory: &Path) -> io::Result<()> {
+    let read_table = |process: &Path| MountTable::parse(&fs::read(process.join("mountinfo")).ok()?);
+    let is_bound = |(major, minor)| {
+        let (device, mut namespaces) = (format!("{major}:{minor}"), HashSet::new());
+        let mut processes = fs::read_dir("/proc")?.flatten().map(|entry| entry.path());
+        io::Result::Ok(processes.any(|process| {
+            // Another namespace may keep a copy of the daemon's view.
+            let is_private_view = |path: &Path| {
+                path.ancestors()
+                    .any(|path| path.ends_with(".weir/sandboxes"))
+            };
+            (fs::read_link(process.join("ns/mnt")).ok()).is_none_or(|name| namespaces.insert(name))
+                && read_table(&process).is_some_and(|table| {
+                    !(table.iterate_unstacked_mounts(device.as_bytes())).all(is_private_view)
+                })
+        }))
+    };
+    while read_table(Path::new("/proc/thread-self"))
+        .is_some_and(|table| table.count_mounts_at(directory) >= MAX_STACKED_EXPORT_COUNT)
+        && let Some(dead_mount) = open_dead_mount(directory)?
+        && !is_bound(read_device_of(&dead_mount)?)?
+        && detach_mount(&dead_mount)?
+    {}
+    Ok(())
 }
 
 /// Mounts the `.git` and the `.weir` that the sandbox's view at `directory` lacks. `root` is the daemon's view.
@@ -182,8 +241,12 @@ pub fn is_exported_mount(root: &Path) -> bool {
 
 /// Returns the major and minor number of the file system at `directory`, without a request to its server.
 pub fn read_device(directory: &Path) -> io::Result<(u32, u32)> {
+    read_device_of(&open_path(directory)?)
+}
+
+pub(super) fn read_device_of(directory: &OwnedFd) -> io::Result<(u32, u32)> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let status = rustix::fs::statx(open_path(directory)?, "", flags, StatxFlags::empty())?;
+    let status = rustix::fs::statx(directory, "", flags, StatxFlags::empty())?;
     Ok((status.stx_dev_major, status.stx_dev_minor))
 }
 
@@ -209,11 +272,25 @@ pub(super) fn bind_directory(source: &Path, target: &Path, attributes: u64) -> i
     Ok(move_mount(&mount, "", open_path(target)?, "", flags)?)
 }
 
-/// Calls mount_setattr(2), which rustix lacks.
 pub(super) fn set_attributes(
     mount: &OwnedFd,
     set: u64,
     cleared: u64,
+    propagation: u64,
+) -> io::Result<()> {
+    call_mount_setattr(mount, 0, (set, cleared), propagation)
+}
+
+/// Makes `mount` and its submounts private. They may be detached.
+pub(super) fn make_mounts_private(mount: &OwnedFd) -> io::Result<()> {
+    call_mount_setattr(mount, libc::AT_RECURSIVE, (0, 0), libc::MS_PRIVATE)
+}
+
+/// Calls mount_setattr(2), which rustix lacks.
+fn call_mount_setattr(
+    mount: &OwnedFd,
+    flags: i32,
+    (set, cleared): (u64, u64),
     propagation: u64,
 ) -> io::Result<()> {
     let attributes = libc::mount_attr {
@@ -228,7 +305,7 @@ pub(super) fn set_attributes(
             libc::SYS_mount_setattr,
             mount.as_fd().as_raw_fd(),
             c"".as_ptr(),
-            libc::AT_EMPTY_PATH,
+            libc::AT_EMPTY_PATH | flags,
             &raw const attributes,
             size_of::<libc::mount_attr>(),
         )

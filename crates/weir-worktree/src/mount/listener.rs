@@ -7,12 +7,26 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
 use weir_os::unix_socket::bind_unix_socket;
 
 use super::protocol::Channel;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// The open connections of a [`Listener`].
+#[derive(Clone, Default)]
+pub(super) struct Connections(Arc<Mutex<Vec<Weak<UnixStream>>>>);
+
+impl Connections {
+    /// Closes each connection once it has finished its request.
+    pub(super) fn close_all(&self) {
+        for stream in self.0.lock().iter().filter_map(Weak::upgrade) {
+            let _ = shutdown(&*stream, Shutdown::Read);
+        }
+    }
+}
 
 /// Dropping it lets each connection finish its request, and waits for the threads.
 pub(super) struct Listener {
@@ -24,6 +38,7 @@ impl Listener {
     /// Calls `answer_request` on each connection to `path` until it fails.
     pub(super) fn start(
         path: &Path,
+        connections: Connections,
         answer_request: impl Fn(&mut Channel) -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let socket = Arc::new(bind_unix_socket(path)?);
@@ -31,7 +46,7 @@ impl Listener {
             .name("mount-socket".to_owned())
             .spawn({
                 let socket = Arc::clone(&socket);
-                move || accept_connections(&socket, &answer_request)
+                move || accept_connections(&socket, &connections, &answer_request)
             })?;
         Ok(Self {
             socket,
@@ -53,13 +68,14 @@ impl Drop for Listener {
 
 fn accept_connections(
     socket: &UnixListener,
+    connections: &Connections,
     answer_request: &(impl Fn(&mut Channel) -> io::Result<()> + Sync),
 ) {
     thread::scope(|scope| {
-        let mut streams: Vec<Weak<UnixStream>> = Vec::new();
         loop {
             let result = socket.accept().and_then(|(stream, _)| {
                 let duplicate = Arc::new(stream.try_clone()?);
+                let mut streams = connections.0.lock();
                 streams.retain(|stream| stream.strong_count() > 0);
                 streams.push(Arc::downgrade(&duplicate));
                 thread::Builder::new().spawn_scoped(scope, move || {
@@ -78,8 +94,6 @@ fn accept_connections(
                 }
             }
         }
-        for stream in streams.iter().filter_map(Weak::upgrade) {
-            let _ = shutdown(&*stream, Shutdown::Read);
-        }
+        connections.close_all();
     });
 }

@@ -36,6 +36,7 @@ pub(crate) use self::export::find_host_path;
 pub use self::export::{
     PUBLIC_DIRECTORY, detach_exports, export_tree, is_exported_mount, is_outside_sandbox,
     is_sandboxed_tree, is_tree_attached, prepare_private_view, read_device, read_host_path,
+    reattach_private_view,
 };
 pub(crate) use self::files::MountedFiles;
 pub(crate) use self::git_mount::has_own_git_mount;

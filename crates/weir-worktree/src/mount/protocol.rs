@@ -72,6 +72,9 @@ pub(super) enum ControlRequest {
     ListUnlistedContents,
     /// Gives the `WEIR_TOKEN` of the running daemon, for the next one that the server starts.
     SetLeafToken(Option<String>),
+    /// Says that the file system with this device is about to be mounted again at this path. Is answered with whether that
+    /// is the server's. The server then closes every connection, since its client has descriptors in the detached mount.
+    SetRoot((u32, u32), Bytes),
 }
 
 /// The state, inode number, size and attributes of a stored file.

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -92,6 +95,14 @@ fn run_request(shared: &Shared, channel: &Channel, request: ControlRequest) -> i
         ControlRequest::SetLeafToken(token) => {
             *LEAF_TOKEN.lock() = Some(token);
             send_result(channel, Ok(()))
+        }
+        ControlRequest::SetRoot(device, path) => {
+            if shared.device.get() != Some(&device) {
+                return send_result(channel, Ok(false));
+            }
+            let result = shared.root.reopen(Path::new(OsStr::from_bytes(&path)));
+            shared.connections.close_all();
+            send_result(channel, result.map(|()| true))
         }
         ControlRequest::GetVersion => send_result(channel, Ok(PROTOCOL_VERSION)),
         ControlRequest::ReleaseEdits(marker, files) => {

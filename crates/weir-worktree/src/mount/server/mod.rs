@@ -39,6 +39,7 @@ mod scheduling;
 mod searches;
 mod state;
 mod store_client;
+mod submounts;
 mod succession;
 mod throttling;
 mod update;
@@ -64,10 +65,10 @@ use self::backing::{BACKING_DIRECTORY, to_attributes};
 use self::fuse::{RequestHandler, THREAD_COUNT};
 use self::log::NodeLog;
 use self::mappable::MappableFiles;
-use self::mounting::{IsolatedThread, attach_mounts, read_mount_id, run_isolated};
+use self::mounting::{IsolatedThread, is_disconnected, read_mount_id, run_isolated};
 pub(super) use self::mounting::{
-    StagedMount, detach_dead_mount, detach_mount, is_attached, open_dead_mount, open_path,
-    read_namespace,
+    StagedMount, attach_mounts, detach_dead_mount, detach_mount, is_attached, open_dead_mount,
+    open_path, read_namespace,
 };
 pub use self::mounting::{check_mounting_is_permitted, find_dead_mount};
 use self::nodes::{Content, METADATA_NODE, Operation, ROOT};
@@ -76,12 +77,14 @@ use self::root_path::RootPath;
 pub(crate) use self::searches::MIN_SEARCH_OPEN_COUNT;
 use self::state::State;
 use self::store_client::StoreClient;
+pub(super) use self::submounts::Submount;
 pub use self::succession::find_replaced_directory;
 use self::throttling::SearchThrottle;
 use self::volume::Volume;
 use self::writeback::collect_dirty_pages;
+use super::export::read_device_of;
 use super::git_mount::GIT_SOURCE;
-use super::listener::Listener;
+use super::listener::{Connections, Listener};
 use super::{
     CONTROL_SOCKET, MOUNT_DIRECTORY, NAMESPACE_FILE, UncoveredView, is_served, read_device,
 };
@@ -112,6 +115,7 @@ struct Shared {
     /// Whether the tree is being deleted.
     is_discarded: AtomicBool,
     stop_sender: Sender<()>,
+    connections: Connections,
     /// The locked `.weir/mount`, opened beneath the mount.
     directory: File,
     root: Arc<RootPath>,
@@ -136,7 +140,7 @@ pub struct MountServer {
     shared: Arc<Shared>,
     session: BackgroundSession,
     listener: Listener,
-    mount_id: u64,
+    nested_roots: Vec<PathBuf>,
     #[cfg(test)]
     rewrites_log: bool,
     stop_receiver: Receiver<()>,
@@ -180,6 +184,7 @@ impl MountServer {
             update_lock: Default::default(),
             is_discarded: AtomicBool::new(false),
             stop_sender,
+            connections: Connections::default(),
             directory,
             root: root_path,
             invalidation_thread: IsolatedThread::start().at_path("mount", root)?,
@@ -192,6 +197,9 @@ impl MountServer {
         }
         let dead_mount = open_dead_mount(root).at_path("open", root)?;
         let source = succession::format_source(dead_mount.as_ref());
+        let submounts = Submount::list(dead_mount.as_ref()).at_path("list the mounts in", root)?;
+        let nested_trees = submounts.iter().filter(|mount| mount.is_nested_tree());
+        let nested_roots = Vec::from_iter(nested_trees.map(|mount| root.join(&mount.path)));
         let path = staging_path.clone();
         let (staged, device) = view.run(move || StagedMount::create(&path, &source))?;
         let attach = || -> io::Result<Self> {
@@ -201,14 +209,15 @@ impl MountServer {
             let session = Session::from_fd(handler, device, SessionACL::All, config)?.spawn()?;
             shared.notifier.get_or_init(|| session.notifier());
             let (device, mounts) = view.run(move || {
+                Submount::attach_all(&submounts, &staging_path);
                 io::Result::Ok((read_device(&staging_path)?, staged.assemble(binds)?))
             })?;
-            let mount_id = read_mount_id(&mounts)?;
             shared.device.get_or_init(|| device);
             attach_mounts(&mounts, root)?;
             mounting::detach_hidden_sandboxes(&shared.directory);
             let listener = Listener::start(
                 &get_descriptor_path(&shared.directory).join(CONTROL_SOCKET),
+                shared.connections.clone(),
                 {
                     let shared = Arc::clone(&shared);
                     move |channel| control::answer_request(&shared, channel)
@@ -218,13 +227,18 @@ impl MountServer {
                 shared,
                 session,
                 listener,
-                mount_id,
+                nested_roots,
                 #[cfg(test)]
                 rewrites_log: crate::tests::mounted::REWRITES_LOG.get(),
                 stop_receiver,
             })
         };
         attach().map(Some).at_path("mount", root)
+    }
+
+    /// Returns the roots of the mounted trees that were below the dead mount. Each is a dead mount now.
+    pub fn get_nested_roots(&self) -> &[PathBuf] {
+        &self.nested_roots
     }
 
     /// Returns a function that makes [`Self::run`] return.
@@ -240,7 +254,7 @@ impl MountServer {
             shared,
             session,
             listener,
-            mount_id,
+            nested_roots: _,
             #[cfg(test)]
             rewrites_log,
             stop_receiver,
@@ -250,6 +264,11 @@ impl MountServer {
         while stop_receiver.recv_timeout(MAINTENANCE_INTERVAL).is_err()
             && !volume.state.lock().log.is_deleted()
         {
+            // The state is in an outer tree's dead mount. This one stays, so that the outer one's next server finds it.
+            if is_disconnected(rustix::fs::fstatfs(&shared.directory)) {
+                return Err(rustix::io::Errno::NOTCONN)
+                    .in_operation("use", MOUNT_DIRECTORY.as_bytes());
+            }
             shared.last_git_view.clear();
             volume.store.release_resources();
             volume.state.lock().searches.remove_ended();
@@ -277,9 +296,10 @@ impl MountServer {
             let root = shared.find_root()?;
             // The mount may be gone already.
             let has_collected_pages = collect_dirty_pages(&shared).is_ok();
+            let device = shared.device.get().copied();
             run_isolated(move || {
                 let directory = open_path(&root)?;
-                if read_mount_id(&directory)? == mount_id {
+                if Some(read_device_of(&directory)?) == device {
                     // Whoever still uses the mount gets errors, instead of writing where no path leads.
                     unmount(
                         get_descriptor_path(&directory),

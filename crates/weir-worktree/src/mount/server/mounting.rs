@@ -52,6 +52,30 @@ fn open_device() -> Result<File> {
     device.map_err(|error| Error::MountNotPermitted("open /dev/fuse", error))
 }
 
+/// Mounts the connection `device` at `path`, whose file type is `root_mode`.
+fn mount_device(
+    device: &File,
+    (source, file_system_type): (&str, &str),
+    path: &Path,
+    root_mode: u32,
+) -> io::Result<()> {
+    let options = CString::new(format!(
+        "fd={},rootmode={root_mode:o},user_id={},group_id={},default_permissions,allow_other",
+        device.as_raw_fd(),
+        geteuid().as_raw(),
+        getegid().as_raw()
+    ))?;
+    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+    Ok(mount(source, path, file_system_type, flags, &*options)?)
+}
+
+/// Covers `path` with a mount without a server, in which every call fails with `ENOTCONN`.
+pub(super) fn create_dead_mount(source_and_type: (&str, &str), path: &Path) -> io::Result<()> {
+    let device = open_device().map_err(io::Error::other)?;
+    let root_mode = rustix::fs::stat(path)?.st_mode & libc::S_IFMT;
+    mount_device(&device, source_and_type, path, root_mode)
+}
+
 /// A FUSE mount that is not at its root yet. Its bind mounts are made here, so that all appear there at once.
 pub(in crate::mount) struct StagedMount {
     path: PathBuf,
@@ -78,22 +102,9 @@ impl StagedMount {
     /// Mounts at `path` with the name `source`, and returns the connection.
     pub(super) fn create(path: &Path, source: &str) -> Result<(Self, OwnedFd)> {
         let device = open_device()?;
-        let options = format!(
-            "fd={},rootmode=40000,user_id={},group_id={},default_permissions,allow_other",
-            device.as_raw_fd(),
-            geteuid().as_raw(),
-            getegid().as_raw()
-        );
         let attach = || -> io::Result<Self> {
             let staged = Self::prepare(path)?;
-            let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-            mount(
-                source,
-                path,
-                FILE_SYSTEM_TYPE,
-                flags,
-                &*CString::new(options)?,
-            )?;
+            mount_device(&device, (source, FILE_SYSTEM_TYPE), path, libc::S_IFDIR)?;
             Ok(staged)
         };
         match attach() {
@@ -142,7 +153,7 @@ impl Drop for StagedMount {
 
 /// Attaches the detached `mounts` at `root`. They go beneath a dead mount there, so that the path never leads to the
 /// covered directory.
-pub(super) fn attach_mounts(mounts: &OwnedFd, root: &Path) -> io::Result<()> {
+pub(in crate::mount) fn attach_mounts(mounts: &OwnedFd, root: &Path) -> io::Result<()> {
     let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
     let beneath_flags = flags | MoveMountFlags::MOVE_MOUNT_BENEATH;
     let dead_mount = open_dead_mount(root)?;
@@ -241,7 +252,7 @@ pub(in crate::mount) fn open_dead_mount(root: &Path) -> io::Result<Option<OwnedF
     Ok((is_tree && is_disconnected(rustix::fs::fstatfs(&directory))).then_some(directory))
 }
 
-fn is_disconnected<T>(result: rustix::io::Result<T>) -> bool {
+pub(super) fn is_disconnected<T>(result: rustix::io::Result<T>) -> bool {
     matches!(result, Err(Errno::NOTCONN | Errno::CONNABORTED))
 }
 

@@ -6,10 +6,14 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
+
 use super::backing::get_descriptor_path;
 use super::mounting::open_path;
 
-pub(super) struct RootPath {
+pub(super) struct RootPath(Mutex<Anchor>);
+
+struct Anchor {
     /// The directory that the mount covers or, with `name`, its parent.
     directory: OwnedFd,
     name: Option<OsString>,
@@ -23,15 +27,22 @@ impl RootPath {
             Some(parent) if is_covered => (parent, root.file_name()),
             _ => (root, None),
         };
-        Ok(Self {
+        Ok(Self(Mutex::new(Anchor {
             directory: open_path(path)?,
             name: name.map(ToOwned::to_owned),
-        })
+        })))
+    }
+
+    /// Follows the canonical path `root`, which no mount covers yet, from now on.
+    pub(super) fn reopen(&self, root: &Path) -> io::Result<()> {
+        *self.0.lock() = Self::open(root, false)?.0.into_inner();
+        Ok(())
     }
 
     pub(super) fn find_path(&self) -> io::Result<PathBuf> {
-        let mut path = fs::read_link(get_descriptor_path(&self.directory))?;
-        path.extend(&self.name);
+        let anchor = self.0.lock();
+        let mut path = fs::read_link(get_descriptor_path(&anchor.directory))?;
+        path.extend(&anchor.name);
         Ok(path)
     }
 }

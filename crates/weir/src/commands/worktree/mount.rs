@@ -33,6 +33,9 @@ pub(crate) fn serve_tree(root: &Path, context: &CommandContext) -> ApiResult<()>
     let Some(server) = MountServer::mount(root, start_daemon)? else {
         return print_state(root, true, context);
     };
+    for nested_root in server.get_nested_roots() {
+        start_nested_server(nested_root);
+    }
     let stop_server = server.create_stopper();
     std::thread::Builder::new().spawn(move || signals.forever().next().map(|_| stop_server()))?;
     // The process that started the server may have been killed.
@@ -84,5 +87,16 @@ fn start_daemon(clone_root: &Path) {
     });
     if let Err(error) = result {
         tracing::warn!(%error, "cannot start the daemon");
+    }
+}
+
+/// As [`start_daemon`], for the server of the tree at `root`, which is in this server's mount.
+fn start_nested_server(root: &Path) {
+    let result = build_detached_command().and_then(|mut command| {
+        command.args(["worktree", "mount", "-C"]).arg(root);
+        std::thread::Builder::new().spawn(move || command.stdout(Stdio::null()).status())
+    });
+    if let Err(error) = result {
+        tracing::warn!(%error, root = %root.display(), "cannot mount a nested tree");
     }
 }

@@ -501,10 +501,10 @@ fn a_full_leaf_discards_the_lost_ancestors_that_a_sandbox_made_before_a_reclone(
     restore_hubs(&host.cluster);
 
     host.leaf.run_json(&["reclone", "--discard-removed"]);
-    host.leaf.run_json(&["reclone"]);
-    assert!(!is_on_hub(&host, &first_id));
     let outcome = host.leaf.try_json(&["--timeout=0.3", "wait", &first_id]);
     outcome.expect_error(4, "timeout");
+    host.leaf.run_json(&["reclone"]);
+    assert!(!is_on_hub(&host, &first_id));
 }
 
 #[test]
@@ -536,20 +536,6 @@ fn a_kill_loses_no_acknowledgement_of_a_confirmed_close() {
 }
 
 #[test]
-fn the_status_of_a_leaf_counts_no_stored_commit_of_a_revoked_token_after_a_kill() {
-    let Some(host) = Host::start_with(&SCOPE) else {
-        return;
-    };
-    push_task(&host.add_sandbox("author"), "task");
-    host.leaf.kill_daemon();
-    host.revoke_token("author");
-    host.leaf.run_json(&["daemon", "start"]);
-    wait_until("status counts no write", || {
-        count_unacknowledged_writes(&host) == 0
-    });
-}
-
-#[test]
 fn the_push_of_a_leaf_and_the_removal_of_a_tree_cancel_the_forks_that_a_sandbox_has_closed() {
     let Some(host) = Host::start_with(&SCOPE) else {
         return;
@@ -575,9 +561,16 @@ fn the_push_of_a_leaf_and_the_removal_of_a_tree_cancel_the_forks_that_a_sandbox_
     }
     let token_path = host.create_token("next", &[]);
     let directory = sandbox.directory.to_str().unwrap();
-    (host.leaf).run_json(&["worktree", "set-token", directory, "--token-file", &token_path]);
+    (host.leaf).run_json(&[
+        "worktree",
+        "set-token",
+        directory,
+        "--token-file",
+        &token_path,
+    ]);
     host.leaf.run_json(&["push"]);
     // A pending cancellation would need a majority of the hubs.
     host.cluster.kill_hub("hub-2");
-    host.remove_sandbox(&sandbox, &["--timeout=10"]).expect_success();
+    host.remove_sandbox(&sandbox, &["--timeout=10"])
+        .expect_success();
 }

@@ -427,3 +427,83 @@ fn a_sandbox_never_sees_its_new_mount_without_the_metadata_directories() {
         sandbox.run_json("status");
     }
 }
+
+fn kill_server(root: &Path) {
+    let pid = read_server_pid(root);
+    send_signal(pid, Signal::KILL);
+    wait_until("the server has exited", || !is_process_running(pid));
+}
+
+#[test]
+fn a_sandbox_keeps_its_open_files_when_the_server_of_the_leafs_first_tree_is_killed() {
+    let Some(host) = Host::start_with(&["--mount"]) else {
+        return;
+    };
+    let sandbox = host.add_sandbox("agent");
+    let private_root = host.list_private_roots().remove(0);
+    let pid = read_server_pid(&private_root);
+    let root = host.leaf.directory.to_str().unwrap();
+    // The daemon mounts each tree before it reports that it is running.
+    for subcommands in [&["start"][..], &["start", "stop", "start"]] {
+        let name = format!("file{}", subcommands.len());
+        let file = File::open(sandbox.directory.join("README")).unwrap();
+        host.leaf.run_json(&["status"]);
+        kill_server(&host.leaf.directory);
+        for subcommand in subcommands {
+            host.leaf.run_json(&["-C", root, "daemon", subcommand]);
+        }
+        wait_until("the sandbox works", || {
+            sandbox.try_json("status").exit_status == Some(0)
+        });
+        assert_eq!(std::io::read_to_string(file).unwrap(), "one\n");
+        assert_eq!(read_server_pid(&private_root), pid);
+        sandbox.commit_file(&name, "new", &format!("--branch {name} --push"));
+        let script = format!(
+            "test $(git log -1 --format=%s) = {name}; weir checkout main >&2; test ! -e {name}; git status --porcelain"
+        );
+        let output = sandbox.run_script(&script);
+        assert_eq!(output, "");
+    }
+    host.remove_sandbox(&sandbox, &[]).expect_success();
+    let mounts = fs::read_to_string("/proc/self/mountinfo").unwrap();
+    assert!(!mounts.contains(private_root.to_str().unwrap()), "{mounts}");
+}
+
+#[test]
+fn killed_servers_leave_a_bounded_stack_of_mounts_and_each_sandbox_gets_the_new_one_with_its_masks()
+{
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    let private_root = host.list_private_roots().remove(0);
+    let secret_path = sandbox.directory.join("secret");
+    fs::write(&secret_path, "secret").unwrap();
+    (Command::new("mount")
+        .args(["--bind", "/dev/null"])
+        .arg(&secret_path)
+        .run())
+    .expect_success();
+    let replace_server = || {
+        kill_server(&private_root);
+        wait_until("the tree is mounted", || {
+            rustix::fs::statfs(&sandbox.directory).is_ok()
+        });
+        assert!(!fs::read(&secret_path).is_ok_and(|content| !content.is_empty()));
+    };
+    let start_reader = || {
+        let mut command = sandbox.build_command("echo started; read line; cat /workspace/README");
+        let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
+        (child.stdout.as_mut().unwrap().read_exact(&mut [0; 8])).unwrap();
+        child
+    };
+    let first_reader = start_reader();
+    (0..12).for_each(|_| replace_server());
+    let mounts = fs::read_to_string("/proc/self/mountinfo").unwrap();
+    let field = format!(" {} ", sandbox.directory.display());
+    assert_eq!(mounts.matches(&field).count(), 8);
+    let last_reader = start_reader();
+    (0..2).for_each(|_| replace_server());
+    for mut reader in [first_reader, last_reader] {
+        std::io::Write::write_all(reader.stdin.as_mut().unwrap(), b"\n").unwrap();
+        assert_eq!(reader.wait_with_output().unwrap().stdout, b"one\n");
+    }
+}

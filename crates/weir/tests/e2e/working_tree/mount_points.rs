@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use super::mounts::{add_mounted_tree, kill_server, list_changed_paths, run_script};
 use crate::git_directory::GitUser;
 use crate::support::{
-    Agent, Cluster, CommandExt, Signal, build_command, can_mount_trees, send_signal, wait_until,
+    Agent, Cluster, CommandExt, Signal, build_command, can_mount_trees, is_process_running,
+    send_signal, wait_until,
 };
 
 /// How long a test holds back the next server.
@@ -198,4 +199,78 @@ pub fn assert_git_directory_is_plain(agent: &Agent) {
     let mut command = std::process::Command::new("git");
     command.args(["status", "--short"]).current_dir(root);
     assert_eq!(command.run().expect_success(), "?? lint\n");
+}
+
+#[test]
+fn nested_tree_stays_mounted_when_the_server_of_the_outer_one_is_replaced() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let leaf = cluster.clone_agent("leaf", &[]);
+    leaf.write_file(".gitignore", "nested\n");
+    leaf.commit_and_push("Start");
+    leaf.run_json(&["worktree", "add", "../outer", "--mount"]);
+    let outer = Agent::new(cluster.get_root().join("outer"), "outer");
+    outer.run_json(&["worktree", "add", "nested", "--mount"]);
+    let nested = Agent::new(outer.directory.join("nested"), "nested");
+    nested.write_file("edit", "kept");
+    let path = nested.directory.join("edit");
+    let is_absent = AtomicBool::new(false);
+    let check_path = || {
+        if (path.metadata()).is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) {
+            is_absent.store(true, Ordering::Relaxed);
+        }
+        std::thread::sleep(Duration::from_micros(100));
+    };
+    run_beside(check_path, || {
+        for _ in 0..3 {
+            let pid = nested.read_file(".weir/mount/server.pid");
+            kill_server(&outer);
+            wait_until("the nested tree has a new server", || {
+                let new_pid = fs::read_to_string(nested.directory.join(".weir/mount/server.pid"));
+                is_absent.load(Ordering::Relaxed) || new_pid.is_ok_and(|new_pid| new_pid != pid)
+            });
+            if is_absent.load(Ordering::Relaxed) {
+                return;
+            }
+            wait_until("the old server has exited", || {
+                !is_process_running(pid.trim().parse().unwrap())
+            });
+            assert_eq!(list_changed_paths(&nested), ["edit"]);
+            outer.run_json(&["status"]);
+        }
+    });
+    for path in ["../outer/nested", "../outer"] {
+        leaf.try_json(&["worktree", "remove", "--force", path]);
+    }
+    assert!(!is_absent.into_inner(), "the mount point was shown");
+}
+
+#[test]
+fn other_mounts_below_a_tree_are_kept_or_disconnected_when_its_server_is_replaced() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    // Without a daemon, nothing looks up a path before the next server does.
+    leaf.run_json(&["daemon", "stop"]);
+    let replace_server = || {
+        kill_server(&agent);
+        leaf.run_json(&["-C", agent.directory.to_str().unwrap(), "worktree", "mount"]);
+    };
+    run_script(
+        &agent,
+        "mkdir -p build/cache; mount -t tmpfs none build/cache; echo kept > build/cache/object",
+    );
+    replace_server();
+    assert_eq!(agent.read_file("build/cache/object"), "kept\n");
+
+    // The kernel looks a directory up again after a change of its mode.
+    run_script(&agent, "chmod 700 build");
+    replace_server();
+    let error = fs::write(agent.directory.join("build/cache/object"), "").unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::NotConnected);
+    run_script(&agent, "umount build/cache; rmdir build/cache");
 }

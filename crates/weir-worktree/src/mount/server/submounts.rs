@@ -1,0 +1,117 @@
+//! Gives a new mount the mounts that are below the dead one, which are detached with that
+//! (journal/design/replacing-a-dead-mount.md).
+
+use std::fs;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::mount::{MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
+use weir_os::mount_table::MountTable;
+
+use super::METADATA_DIRECTORY;
+use super::backing::get_descriptor_path;
+use super::mounting::{
+    FILE_SYSTEM_TYPE, MOUNT_TABLE_PATH, create_dead_mount, read_mount_id, run_isolated,
+};
+use super::succession::format_source;
+use crate::mount::export::make_mounts_private;
+
+/// The type of the disconnected mount that replaces one which could not be copied.
+const LOST_FILE_SYSTEM_TYPE: &str = "fuse.weir-lost";
+
+/// A mount below the root of a dead one.
+pub(in crate::mount) struct Submount {
+    /// Relative to that root.
+    pub path: PathBuf,
+    replacement: Replacement,
+}
+
+enum Replacement {
+    /// A detached copy, with its own submounts.
+    Copy(OwnedFd),
+    /// A dead mount with this source. The tree's state is in the outer one, so it needs a new server too.
+    NestedTree(String),
+    /// A disconnected mount, so that the path does not show the covered files. A lookup in the dead mount succeeds only
+    /// if the kernel has it cached.
+    Lost,
+}
+
+impl Submount {
+    /// Lists those of `dead_mount`, apart from `.weir` and `.git`.
+    pub(in crate::mount) fn list(dead_mount: Option<&OwnedFd>) -> io::Result<Vec<Self>> {
+        let Some(dead_mount) = dead_mount else {
+            return Ok(Vec::new());
+        };
+        let table = MountTable::parse(&fs::read(MOUNT_TABLE_PATH)?);
+        let table = table.ok_or(io::ErrorKind::InvalidData)?;
+        let mut submounts = table.list_submounts(read_mount_id(dead_mount)?);
+        submounts.retain(|mount| mount.path != METADATA_DIRECTORY && mount.path != ".git");
+        let submounts = submounts.into_iter().map(|mount| {
+            let root = open_below(dead_mount, mount.path);
+            let replacement = if mount.bound_paths.contains(&METADATA_DIRECTORY.as_ref()) {
+                Replacement::NestedTree(format_source(root.as_ref().ok()))
+            } else {
+                root.and_then(copy_mounts).map_or_else(
+                    |error| {
+                        tracing::warn!(%error, path = %mount.path.display(), "cannot keep a mount");
+                        Replacement::Lost
+                    },
+                    Replacement::Copy,
+                )
+            };
+            let path = mount.path.to_owned();
+            Self { path, replacement }
+        });
+        Ok(submounts.collect())
+    }
+
+    pub(super) fn is_nested_tree(&self) -> bool {
+        matches!(self.replacement, Replacement::NestedTree(_))
+    }
+
+    /// Mounts the replacements of `submounts` in the new mount at `staging_path`. A failure is only logged.
+    pub(in crate::mount) fn attach_all(submounts: &[Self], staging_path: &Path) {
+        for mount in submounts {
+            if let Err(error) = mount.attach(staging_path) {
+                tracing::warn!(%error, path = %mount.path.display(), "cannot keep a mount");
+            }
+        }
+    }
+
+    fn attach(&self, staging_path: &Path) -> io::Result<()> {
+        let (file_system_type, source, is_copy) = match &self.replacement {
+            // The isolated thread has none of the process's descriptors.
+            Replacement::Copy(copy) => ("", format!("/proc/self/fd/{}", copy.as_raw_fd()), true),
+            Replacement::NestedTree(source) => (FILE_SYSTEM_TYPE, source.clone(), false),
+            Replacement::Lost => (LOST_FILE_SYSTEM_TYPE, "weir".to_owned(), false),
+        };
+        let (staging_path, path) = (staging_path.to_owned(), self.path.clone());
+        run_isolated(move || {
+            let target = open_below(&super::open_path(&staging_path)?, &path)?;
+            if is_copy {
+                let flags =
+                    MoveMountFlags::MOVE_MOUNT_F_SYMLINKS | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+                return Ok(move_mount(CWD, source, target, "", flags)?);
+            }
+            create_dead_mount((&source, file_system_type), &get_descriptor_path(&target))
+        })
+    }
+}
+
+fn open_below(root: &OwnedFd, path: &Path) -> io::Result<OwnedFd> {
+    let (flags, resolve_flags) = (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::NO_SYMLINKS);
+    Ok(openat2(root, path, flags, Mode::empty(), resolve_flags)?)
+}
+
+fn copy_mounts(root: OwnedFd) -> io::Result<OwnedFd> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE
+        | OpenTreeFlags::OPEN_TREE_CLOEXEC
+        | OpenTreeFlags::AT_EMPTY_PATH
+        | OpenTreeFlags::AT_RECURSIVE;
+    let copy = open_tree(root, "", flags)?;
+    // As a peer of the original, it would lose its submounts when that is detached.
+    make_mounts_private(&copy)?;
+    Ok(copy)
+}
