@@ -32,4 +32,16 @@ Heads are in the order of their branches, so each costs random reads in two tabl
 
 By calculation that pass takes 26 minutes. So another precedes it, which inspects only the heads from the hour before the tip, and skips 16,000 others in a job. Their times are in their keys.
 A recent head of a stack that the last leader left open thus waits 25 s for the old heads of that repository, and 0.4 s for each 1,000 recent ones. An older one can wait for the whole second pass. Neither pass has been timed at that size.
-Each new leader starts the pass again, and so does each newly protected branch. A source that is no head, since it has a child, is still missed behind 1,024 closed ones; its closing manifest matters only once all its children are abandoned.
+Each new leader starts the pass again, and so does each newly protected branch.
+
+## Sources that are no heads
+
+A source with a child is in no list of heads, so those passes miss it behind 1,024 closed ones. Its closing manifest matters once all its children are abandoned.
+
+| Option, on paper | |
+|---|---|
+| Walk from each open head to the mainline | It misses a source whose children are already abandoned, which is the case that matters |
+| Inspect only the last landings of each term | It relies on the order of closing, which a source that waits for its branch's protection breaks |
+| **Continue the walk to the root, after the other passes** | Chosen. It assumes nothing |
+
+A job inspects 64 landings while tasks land, and 512 otherwise, a quarter of the pace for heads. By calculation, 4 million landings take 104 and 13 minutes under each new leader. That has not been timed.

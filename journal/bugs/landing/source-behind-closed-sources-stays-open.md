@@ -6,6 +6,6 @@
 
 **Cause.** The search along the mainline ended after 1,024 consecutive landings without an open source.
 
-**Fix.** [The pass over all open heads](../../design/leader-recovery.md) closes each that is the source of an earlier leader's landing. That entry has the cost, and the remaining case of a source that is no head.
+**Fix.** [The pass over all open heads](../../design/leader-recovery.md) closes each that is the source of an earlier leader's landing. A last pass over the whole mainline finds a source that has a child, and so is no head. That entry has the cost.
 
-**Test.** `open_source_is_closed_however_many_later_ones_are_closed` in crates/weir-landing/tests/landing/closing.rs.
+**Test.** `open_source_is_closed_however_many_later_ones_are_closed` and `source_with_a_child_is_closed_however_many_later_ones_are_closed` in crates/weir-landing/tests/landing/closing.rs.

@@ -7,7 +7,7 @@ use weir_format::Id;
 use weir_history::HistoryError;
 use weir_store::{Head, HeadQuery, Mainline};
 
-use super::earlier_sources::{EarlierSources, is_left_open};
+use super::earlier_sources::{EarlierSources, inspect_landing, is_left_open};
 use super::search::Search;
 use crate::DEFAULT_BRANCH;
 
@@ -17,6 +17,8 @@ const HEAD_PAGE_SIZE: usize = 2048;
 const BUSY_HEAD_PAGE_SIZE: usize = 256;
 /// How many heads can be listed in the time that one takes to inspect.
 const LISTED_HEADS_PER_INSPECTION: usize = 64;
+/// The last pass reads the whole mainline, so a job inspects this many times fewer landings than heads.
+const LANDING_PAGE_DIVISOR: usize = 4;
 /// A first pass inspects only the heads that are at most this much older than the tips.
 const RECENT_HEAD_AGE_MICROSECONDS: i64 = 3600 * 1_000_000;
 
@@ -29,6 +31,8 @@ pub(super) struct Recovery {
     earlier_sources: Vec<EarlierSources>,
     /// These find every head, whatever the order in which earlier leaders closed others.
     head_scans: VecDeque<HeadScan>,
+    /// The next landings of the last pass, which finds the remaining sources that are no heads.
+    older_landing_ids: Vec<Id>,
 }
 
 /// One pass over open heads, which looks each up in the store's mainline index.
@@ -92,7 +96,9 @@ impl Recovery {
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.earlier_sources.is_empty() && self.head_scans.is_empty()
+        self.earlier_sources.is_empty()
+            && self.head_scans.is_empty()
+            && self.older_landing_ids.is_empty()
     }
 
     /// Does the work of one job, and less of it if the leader `is_busy`.
@@ -107,8 +113,8 @@ impl Recovery {
                 .sources
                 .extend(earlier_sources.take_page(search)?);
         }
-        self.earlier_sources
-            .retain(|sources| !sources.is_finished());
+        let finished = (self.earlier_sources).extract_if(.., |sources| sources.is_finished());
+        (self.older_landing_ids).extend(finished.filter_map(|sources| sources.get_older_landing()));
         let mut remaining_count = if is_busy {
             BUSY_HEAD_PAGE_SIZE
         } else {
@@ -140,6 +146,16 @@ impl Recovery {
             }
             remaining_count -=
                 inspected_count.max(heads.len().div_ceil(LISTED_HEADS_PER_INSPECTION));
+        }
+        if self.earlier_sources.is_empty() && self.head_scans.is_empty() && open_heads.is_empty() {
+            for _ in 0..remaining_count / LANDING_PAGE_DIVISOR {
+                let Some(landing_id) = self.older_landing_ids.pop() else {
+                    break;
+                };
+                let previous_tip = inspect_landing(search, landing_id, &mut open_heads.sources)?;
+                self.older_landing_ids.extend(previous_tip);
+            }
+            open_heads.sources.reverse();
         }
         Ok(open_heads)
     }

@@ -474,7 +474,6 @@ fn new_leader_closes_recent_sources_before_it_inspects_old_heads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a landed source with a child stays unclosed")]
 fn source_with_a_child_is_closed_however_many_later_ones_are_closed() {
     let (mut fixture, root) = Fixture::with_root(&[("base", "base")]);
     let source_ids = write_earlier_landings(&mut fixture, root, 1100);
@@ -489,10 +488,7 @@ fn source_with_a_child_is_closed_however_many_later_ones_are_closed() {
     fixture.elect_leader();
     fixture.run_until_idle();
     let closing_id = build_closing(&fixture, source_ids[0]).id();
-    assert!(
-        fixture.store.is_visible(closing_id).unwrap(),
-        "known issue: a landed source with a child stays unclosed"
-    );
+    assert!(fixture.store.is_visible(closing_id).unwrap());
 }
 
 #[test]
