@@ -94,7 +94,7 @@ fn add_continued_fast_forwards(
     Ok(())
 }
 
-/// Appends the earlier landings of the tree that made the source, newest first. Each of its commits names the last one.
+/// Appends the earlier landings of the tree that made the source, newest first. Each of its commits names the last ones.
 fn add_named_landings(
     context: &JobContext,
     history: &History,
@@ -107,48 +107,53 @@ fn add_named_landings(
         .into_iter()
         .chain(&divergence.mainline_children)
     {
-        let mut commit = history.read_manifest(id)?;
+        let commit = history.read_manifest(id)?;
         let branch = commit.header().branch.clone();
-        let mut previous_tip = None;
-        while let Some(landing_id) = find_continued_landing(context, history, commit, previous_tip)?
-            && seen_ids.insert(landing_id)
-        {
+        let mut pending_ids = list_continued_landings(context, history, commit, None)?;
+        while !pending_ids.is_empty() {
+            let landing_id = pending_ids.remove(0);
+            if !seen_ids.insert(landing_id) {
+                continue;
+            }
             // A client writes that id, and a restore may have lost the landing.
             let landing = match history.read_manifest(landing_id) {
-                Err(HistoryError::NotVisible(_)) => break,
+                Err(HistoryError::NotVisible(_)) => continue,
                 result => result?,
             };
             let header = landing.header();
             // A root has no landing to revert.
             let Some(&last_parent) = header.parents.last().filter(|_| header.branch == branch)
             else {
-                break;
+                continue;
             };
             if !listed_ids.contains(&landing_id) {
                 landings.push(landing_id);
             }
-            previous_tip = history.find_first_parent(header)?;
-            commit = match header.get_landing_term() {
+            let previous_tip = history.find_first_parent(header)?;
+            let source = match header.get_landing_term() {
                 Some(_) => history.read_manifest(last_parent)?,
                 None => landing,
             };
+            let earlier_ids = list_continued_landings(context, history, source, previous_tip)?;
+            pending_ids.splice(..0, earlier_ids);
         }
     }
     Ok(())
 }
 
-/// Returns the landing that `commit` names, which landed on `previous_tip` if that is known. A clean merge is the same on
+/// Returns the landings that `commit` names, which landed on `previous_tip` if that is known. A clean merge is the same on
 /// every leaf, so it names none: its parent that was no tip stands for it, and for a commit that its tree has made on it.
-fn find_continued_landing(
+fn list_continued_landings(
     context: &JobContext,
     history: &History,
     mut commit: Manifest,
     previous_tip: Option<Id>,
-) -> Result<Option<Id>, HistoryError> {
+) -> Result<Vec<Id>, HistoryError> {
     loop {
         let header = commit.header();
-        if let Some(landing_id) = header.get_continued_landing() {
-            return Ok(Some(landing_id));
+        let landing_ids = header.list_continued_landings();
+        if !landing_ids.is_empty() {
+            return Ok(landing_ids);
         }
         let fork_id = match header.parents[..] {
             [parent_id] => {
@@ -160,11 +165,11 @@ fn find_continued_landing(
             _ => find_merged_fork(context, history, header, previous_tip)?,
         };
         let Some(fork_id) = fork_id else {
-            return Ok(None);
+            return Ok(Vec::new());
         };
         let fork = history.read_manifest(fork_id)?;
         if fork.header().branch != header.branch {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         commit = fork;
     }

@@ -33,8 +33,8 @@ pub struct TreeContext<'a> {
     pub is_protected: &'a (dyn Fn(&str) -> bool + Sync),
     /// Returns whether this tree made the checked-out commit, whose id it gets.
     pub is_own_commit: &'a (dyn Fn(Id) -> bool + Sync),
-    /// Returns the tree's own landing that a new child of this commit continues.
-    pub find_continued_landing: &'a (dyn Fn(&weir_format::Manifest) -> Option<Id> + Sync),
+    /// Returns the tree's own landings that a new child of this commit continues.
+    pub list_continued_landings: &'a (dyn Fn(&weir_format::Manifest) -> Vec<Id> + Sync),
     /// Called from any thread with the finished and the total file count of a long step.
     pub progress: Option<&'a (dyn Fn(u64, u64) + Sync)>,
     /// Receives each warning of a command that lists or commits changes. The caller must tell the user.
@@ -75,7 +75,7 @@ impl<'a> TreeContext<'a> {
             git: None,
             is_protected: &|_| false,
             is_own_commit: &|_| false,
-            find_continued_landing: &|_| None,
+            list_continued_landings: &|_| Vec::new(),
             progress: None,
             warnings: None,
             written_files: None,
@@ -110,10 +110,8 @@ impl<'a> TreeContext<'a> {
         for parent_id in header.parents.clone() {
             let parent = self.history.read_manifest(parent_id)?;
             header.set_continuation(parent.header(), (self.is_own_commit)(parent_id));
-            if parent.header().branch == header.branch
-                && let Some(landing_id) = (self.find_continued_landing)(&parent)
-            {
-                header.set_continued_landing(landing_id);
+            if parent.header().branch == header.branch {
+                header.set_continued_landings(&(self.list_continued_landings)(&parent));
             }
         }
         Ok(())

@@ -10,6 +10,15 @@
 
 **Cost.** Not measured. That walk reads the tips between the merged one and the landing.
 
-**Open.** A clean merge of another branch, made while the tree is at its own landing, still ends the chain: the merge and its parents are the same for any tree at that tip. The tree's next commit would have to name both landings. That was not built.
+**A second case.** A clean merge of another branch, made while the tree is at its own landing, still ended the chain: the merge and its parents are the same for any tree at that tip, so no walk can find it.
+The tree now records each clean merge that it makes. When one lands, it keeps its earlier landings beside the new one, and its next commit names them all.
 
-**Test.** `merges_of_fast_forwarded_tips_hide_no_earlier_landing`. `merge_of_a_task_into_the_trees_landing_hides_no_earlier_landing` is the expected failure.
+| Rejected on paper | Why |
+|---|---|
+| The merge names the landing | Two trees would no longer make the same merge |
+| The request names it, and the leader writes it into the landing | A merge can land as a fast-forward, which has no manifest of the leader |
+
+A commit names at most 32 landings, 32 bytes each. Past that it omits the oldest landings of merges, and keeps the one before them, which leads to the rest.
+The merge itself still lands after the revert: it has no work of the tree, and the commits that it brings are checked by their own branches' rules.
+
+**Tests.** `merges_of_fast_forwarded_tips_hide_no_earlier_landing`, `merge_of_a_task_into_the_trees_landing_hides_no_earlier_landing` and `landing_counts_after_more_landed_merges_than_a_commit_can_name`.

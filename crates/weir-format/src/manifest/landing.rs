@@ -16,7 +16,7 @@ const NUMBER_EXTENSION: &str = "landing-number";
 const LANDED_EXTENSION: &str = "landed";
 /// Holds one byte, 1 or 0, which overrides the default of [`ManifestHeader::is_continuation_of`].
 const CONTINUES_EXTENSION: &str = "continues";
-/// Holds the id of [`ManifestHeader::get_continued_landing`].
+/// Holds the ids of [`ManifestHeader::list_continued_landings`].
 const CONTINUED_LANDING_EXTENSION: &str = "continued-landing";
 /// Holds the ids for which [`ManifestHeader::has_dropped_fork`] is true.
 const DROPPED_FORKS_EXTENSION: &str = "dropped-forks";
@@ -144,18 +144,24 @@ impl ManifestHeader {
         }
     }
 
-    /// Returns the latest landing of earlier work of the tree that made this commit, if the commit builds on that.
-    pub fn get_continued_landing(&self) -> Option<Id> {
-        let value = self.extensions.get(CONTINUED_LANDING_EXTENSION)?;
-        Some(Id(value[..].try_into().ok()?))
+    /// Returns the landings of earlier work of the tree that made this commit, on which it builds, newest first.
+    /// The source of the last one names those before it.
+    pub fn list_continued_landings(&self) -> Vec<Id> {
+        let value = self.extensions.get(CONTINUED_LANDING_EXTENSION);
+        let (ids, _) = value.map_or(&[][..], Vec::as_slice).as_chunks();
+        Vec::from_iter((ids.iter().take(Self::MAX_CONTINUED_LANDING_COUNT)).map(|&bytes| Id(bytes)))
     }
 
-    /// Records the result of [`Self::get_continued_landing`].
-    pub fn set_continued_landing(&mut self, landing_id: Id) {
-        self.extensions.insert(
-            CONTINUED_LANDING_EXTENSION.to_owned(),
-            landing_id.0.to_vec(),
-        );
+    /// The greatest length of [`Self::list_continued_landings`].
+    pub const MAX_CONTINUED_LANDING_COUNT: usize = 32;
+
+    /// Records the result of [`Self::list_continued_landings`], unless `landing_ids` is empty.
+    pub fn set_continued_landings(&mut self, landing_ids: &[Id]) {
+        if !landing_ids.is_empty() {
+            let value = Vec::from_iter(landing_ids.iter().flat_map(|id| id.0));
+            self.extensions
+                .insert(CONTINUED_LANDING_EXTENSION.to_owned(), value);
+        }
     }
 
     /// Records in a landing the forks of its branch that stay open, because its source has undone their changes.

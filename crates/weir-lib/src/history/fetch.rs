@@ -11,6 +11,7 @@ use weir_os::files::{allow_absence, replace_file, sync_directory};
 use weir_sync::{Request, Response, Scope};
 use weir_worktree::{MergeOutcome, MergeRequest, WorkingTree};
 
+use crate::tree_state::own_landing::OwnLanding;
 use crate::{ApiError, ApiResult, Context, PathContext, Session};
 
 /// How many generations a scoped leaf first fetches for a merge. Each further attempt fetches four times as many.
@@ -25,7 +26,8 @@ pub(crate) fn merge_with_history(
     session: &Session,
     context: &Context,
 ) -> ApiResult<MergeOutcome> {
-    let heads = match (session.get_current_id(context)?, request.others) {
+    let previous_id = session.get_current_id(context)?;
+    let heads = match (previous_id, request.others) {
         (Some(ours), &[theirs]) => Some([ours, theirs]),
         _ => None,
     };
@@ -35,6 +37,13 @@ pub(crate) fn merge_with_history(
     let outcome = run_with_history(session, context, |tree, tree_context| {
         tree.merge(tree_context, request)
     })?;
+    if let Some(previous_id) = previous_id
+        && outcome.id != previous_id
+        && !request.others.contains(&outcome.id)
+        && let Err(error) = OwnLanding(session).record_merge(previous_id, outcome.id)
+    {
+        tracing::warn!(%error, "cannot record the landings that the merge continues");
+    }
     // Another tree has made the same merge, so nothing was written. The hubs may refuse that tree's token.
     if !outcome.is_pending && session.leaf.is_withheld(outcome.id) {
         let manifest = session.leaf.queries.history().read_manifest(outcome.id)?;

@@ -146,11 +146,11 @@ impl<'a> Session<'a> {
         let sink = CommitMarker(self);
         let is_protected = |branch: &str| self.leaf.queries.is_protected(branch).unwrap_or(false);
         let is_own_commit = |id| sink.is_own_commit(id);
-        let find_continued_landing =
-            |parent: &weir_format::Manifest| OwnLanding(self).find_continued_landing(parent);
+        let list_continued_landings =
+            |parent: &weir_format::Manifest| OwnLanding(self).list_continued_landings(parent);
         let tree_context = weir_worktree::TreeContext {
             is_protected: &is_protected,
-            find_continued_landing: &find_continued_landing,
+            list_continued_landings: &list_continued_landings,
             is_own_commit: &is_own_commit,
             caller: Some(&context.environment.tree_caller),
             warnings: Some(&record_warning),

@@ -101,24 +101,55 @@ fn merges_of_fast_forwarded_tips_hide_no_earlier_landing() {
     }
 }
 
-/// A clean merge names no landing, and here neither of its parents is the tree's commit.
+/// A clean merge names no landing, and here none of its parents is the tree's commit.
 #[test]
-#[should_panic(expected = "the commit has landed without the library")]
 fn merge_of_a_task_into_the_trees_landing_hides_no_earlier_landing() {
+    for (merge_count, is_task_newer, lands_merges) in
+        [(1, false, true), (2, true, true), (2, false, false)]
+    {
+        let cluster = Cluster::start(2);
+        let other = start_repository(&cluster);
+        let agent = cluster.clone_agent("agent", &[]);
+        land_task(&other, "before", "other", "text");
+        commit_file(&agent, "library");
+        let landing_id = get_string(&agent.run_json(&["land"]), "id");
+        for index in 0..merge_count {
+            if is_task_newer {
+                other.run_json(&["pull"]);
+            }
+            let name = format!("task-{index}");
+            let task_id = commit_task(&other, &name, &name, "text");
+            agent.run_json(&["merge", &task_id]);
+            if lands_merges {
+                agent.run_json(&["land"]);
+            }
+        }
+        if !lands_merges {
+            commit_file(&agent, "notes");
+            agent.run_json(&["land"]);
+        }
+        let bystander = cluster.clone_agent("bystander", &[]);
+        revert_landing(&other, &landing_id);
+        commit_file(&bystander, "unrelated");
+        bystander.run_json(&["land"]);
+        assert_landing_is_refused(&agent, "library");
+        agent.run_json(&["pull"]);
+        agent.run_json(&["merge", "main", "--land"]);
+    }
+}
+
+#[test]
+fn landing_counts_after_more_landed_merges_than_a_commit_can_name() {
     let cluster = Cluster::start(2);
     let other = start_repository(&cluster);
     let agent = cluster.clone_agent("agent", &[]);
-    land_task(&other, "before", "other", "text");
     commit_file(&agent, "library");
     let landing_id = get_string(&agent.run_json(&["land"]), "id");
-    let task_id = commit_task(&other, "task", "task", "text");
-    agent.run_json(&["merge", &task_id, "--land"]);
+    for index in 0..=weir_format::ManifestHeader::MAX_CONTINUED_LANDING_COUNT {
+        let name = format!("task-{index}");
+        let task_id = commit_task(&other, &name, &name, "text");
+        agent.run_json(&["merge", &task_id, "--land"]);
+    }
     revert_landing(&other, &landing_id);
-    commit_file(&agent, "dependent");
-    let outcome = agent.try_json(&["land"]);
-    assert_ne!(
-        outcome.exit_status,
-        Some(0),
-        "the commit has landed without the library"
-    );
+    assert_landing_is_refused(&agent, "library");
 }
