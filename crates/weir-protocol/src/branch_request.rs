@@ -42,7 +42,7 @@ pub enum BranchRequest {
     CreateTag(Tag),
     /// Answered like `ConfirmTips`, or by a refusal in a [`BranchResponse::Landing`].
     SetPause(PauseRequest),
-    /// A `SetProtection`, a `SetPause` or a `SetCheck`, with the fence of a [`BranchResponse::Fence`].
+    /// A `SetProtection`, a `SetPause`, a `SetCheck` or a `Land`, with the fence of a [`BranchResponse::Fence`].
     Fenced(Fence, Box<BranchRequest>),
 }
 
@@ -155,6 +155,8 @@ pub enum BranchMessage {
         /// The branches and ledgers of which the group has records.
         names: Vec<String>,
     },
+    /// From a hub, before its first `Records`: committed records of ledgers whose pages it could get from no peer.
+    MissingLedgers(Vec<BranchRecord>),
 }
 
 impl BranchRequest {
@@ -211,6 +213,15 @@ impl BranchRequest {
         match self {
             Self::Fenced(_, request) => request.is_retried(),
             _ => !matches!(self, Self::ConfirmTips | Self::SetProtection { .. }),
+        }
+    }
+
+    /// Returns the landing that this requests, with or without a fence.
+    pub fn get_landing(&self) -> Option<&LandingRequest> {
+        match self {
+            Self::Fenced(_, request) => request.get_landing(),
+            Self::Land(request) => Some(request),
+            _ => None,
         }
     }
 
@@ -331,7 +342,7 @@ impl BranchRequest {
             8 => {
                 let fence = Fence::read_from(reader)?;
                 match reader.read_byte("fenced request")? {
-                    tag @ (2 | 4 | 9 | 10) => {
+                    tag @ (0 | 2 | 4 | 9 | 10 | 11) => {
                         Ok(Self::Fenced(fence, Self::read_fields(tag, reader)?.into()))
                     }
                     tag => Err(make_tag_error("fenced request", tag)),
@@ -474,6 +485,10 @@ impl BranchMessage {
                     write_bytes(output, name.as_bytes())
                 });
             }
+            Self::MissingLedgers(records) => {
+                output.push(7);
+                write_branch_records(output, records);
+            }
         }
     }
 
@@ -504,6 +519,7 @@ impl BranchMessage {
                 epoch: reader.read_varint("epoch")?,
                 names: read_list(reader, read_record_name)?,
             }),
+            7 => Ok(Self::MissingLedgers(read_branch_records(reader)?)),
             tag => Err(make_tag_error("branch message", tag)),
         }
     }

@@ -195,6 +195,7 @@ impl BranchMessage {
                 let is_companion = |name: &String| Companion::parse_record_name(name).is_some();
                 require_0_6_if(names.iter().any(is_companion))
             }
+            Self::MissingLedgers(_) => Capabilities::RELEASE_0_7,
             Self::Rejected { .. } | Self::FetchPages { .. } | Self::Pages(_) => Capabilities::NONE,
         }
     }
@@ -205,6 +206,7 @@ impl BranchRequest {
     /// [needs finalization](Capabilities::get_required_release) until then.
     pub fn get_required_capabilities(&self) -> Capabilities {
         match self {
+            Self::Fenced(..) if self.get_landing().is_some() => Capabilities::RELEASE_0_7,
             Self::Fenced(_, request) => request.get_required_capabilities(),
             Self::Land(request) => match request.kind {
                 LandingKind::Explicit | LandingKind::Implied | LandingKind::Delayed => {

@@ -13,6 +13,7 @@ mod identity;
 mod inbound;
 mod job;
 mod leaf;
+mod missing_ledgers;
 mod options;
 mod replica;
 mod replication;
@@ -35,6 +36,7 @@ pub use leaf::{
     EpochBoundary, Leaf, SandboxCommit, list_inherited_commits, list_sandbox_commits,
     list_unresolvable_commits, list_written_identities, load_membership,
 };
+pub use missing_ledgers::require_complete_ledger;
 pub use options::{HubOptions, LeafOptions, Scope, Tuning};
 pub use scope_metadata::read_scope_rules;
 pub use status::{Counters, FetchAttempts, PeerStatus, SharedState, Status};

@@ -84,6 +84,7 @@ pub fn list_check_results(
     store: &Store,
     id: Id,
 ) -> Result<Vec<weir_protocol::CheckResult>, StoreError> {
+    crate::require_complete_ledger(store, Ledger::Checks)?;
     let heads = LedgerHeads {
         tags: None,
         checks: read_ledger_head(store, Ledger::Checks)?,
@@ -175,13 +176,13 @@ pub(crate) fn is_lost_ledger(record: &BranchRecord) -> bool {
     record.is_ledger() && record.get_ledger_head().is_none()
 }
 
-fn encode_record(record: &BranchRecord) -> Vec<u8> {
+pub(crate) fn encode_record(record: &BranchRecord) -> Vec<u8> {
     let mut value = vec![RECORD_VERSION];
     record.write_to(&mut value);
     value
 }
 
-fn decode_record(value: &[u8]) -> Result<BranchRecord, StoreError> {
+pub(crate) fn decode_record(value: &[u8]) -> Result<BranchRecord, StoreError> {
     let mut reader = Reader::new(value);
     reader.read_count("branch record version", RECORD_VERSION.into())?;
     let record = BranchRecord::read_from(&mut reader)?;

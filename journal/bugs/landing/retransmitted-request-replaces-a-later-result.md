@@ -9,6 +9,15 @@ The 250 ms keep a client's own previous change from refusing its next one. Pause
 
 **Cost.** One 503 when a pooled connection was idle while another set the same result.
 
-**Not covered:** a proxy that holds a request, and opens its connection to the hub afterwards.
+**Open:** a proxy that holds a request, and opens its connection to the hub afterwards. The hub then gets the same bytes at the same times as for a new result from a rerun, which must be accepted. So no rule of the hub alone is right for both.
+`weir check set` is not affected, since it needs two round trips. These were compared on paper:
+
+| Option | Why not |
+|---|---|
+| Refuse a result that replaces another once, and take its repeat | A client that retried through the proxy has left two copies there. Every rerun would fail once at each hub |
+| Redirect to a URL with the fence | Clients that follow the manual need not follow redirects |
+| A required `If-Match` | It is right, and breaks every existing client. An optional one leaves the default as it is |
+
+`check_result_that_a_proxy_has_held_replaces_no_later_one` is the expected failure.
 
 **Test:** `unhealthy_hubs::request_on_an_idle_connection_replaces_no_result_that_was_set_meanwhile`.

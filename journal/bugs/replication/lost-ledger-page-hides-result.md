@@ -8,6 +8,8 @@
 
 **Fix.** While a peer's record of a ledger, from the hub's recovery, is not shown, every query of that ledger fails with the retryable `damaged`. That covers tags too. The mark is in memory, since each start recovers again. It ends when the page arrives, or a later record replaces it.
 
-**What stays.** Such a hub announces no record, so a new full clone of it has none either, and its own `heads --long` lists no check. Announcing it would show a record that only one hub has stored, and every pull would wait for the page. `check list` asks the leader, and fails.
+**A new clone** of such a hub had no record either, and listed no check. Announcing the record as shown was rejected on paper: only one hub has stored it, and every pull would wait for the page.
+The hub now names it in a message of its own. The leaf stores that, and its lists of checks or tags fail with `damaged` until it shows a record as new, or a later group has no such ledger.
+Names still resolve against the tags that the leaf has, as on a leaf that lags, since otherwise no command could name a branch.
 
-**Test.** `hub_that_has_lost_a_check_result_fails_the_query`. The clone's test beside it is an expected failure.
+**Tests.** `hub_that_has_lost_a_check_result_fails_the_query` and `clone_of_a_hub_that_has_lost_a_check_result_fails_the_query`.

@@ -19,7 +19,7 @@ const RETAINED_TICK_COUNT: usize = 20;
 /// The least time between two queries of an idle socket's queue.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
-/// After this time, the client of a check result or a pause may have given up without closing its connection.
+/// After this time, the client of a check result, a pause or a landing may have given up without closing its connection.
 pub(super) const MAX_REQUEST_DELAY: Duration = Duration::from_millis(250);
 
 /// The earliest time at which the kernel may have received the request, or at which its client may have given it up if

@@ -15,13 +15,17 @@ use weir_lib::operations::push::LandingRecord;
 use weir_lib::text::format_count;
 use weir_lib::{ApiError, ApiResult, ErrorCode, LocalQueries};
 use weir_node::{NodeError, select_landing_sources};
-use weir_protocol::{BranchRequest, LandingKind, LandingOutcome, LandingRequest};
+use weir_protocol::{
+    BranchRequest, BranchResponse, Fence, LandingKind, LandingOutcome, LandingRequest,
+};
 use weir_store::ManifestInfo;
 use weir_sync::{Release, is_abandoned, select_landed_manifests};
 
 use super::access::Caller;
+use super::arrival::ArrivalTime;
 use super::body::RequestBody;
 use super::context::ServerContext;
+use super::ledgers::find_unsafe_delay;
 use super::request::{NoParameters, Parameters, parse_json};
 use super::response::{HttpResult, create_json_response};
 
@@ -45,6 +49,7 @@ pub(super) async fn post_landing(
     State(context): State<ServerContext>,
     Extension(caller): Extension<Caller>,
     _: Parameters<NoParameters>,
+    Extension(arrival_time): Extension<ArrivalTime>,
     mut body: RequestBody,
 ) -> HttpResult {
     let content = body.read_json().await?;
@@ -60,7 +65,7 @@ pub(super) async fn post_landing(
         MAX_MESSAGE_BYTES,
     )?;
     wait_for_source(&context, source).await?;
-    let outcome = request_landing(
+    let outcome = request_explicit_landing(
         &context,
         &caller,
         LandingRequest {
@@ -71,7 +76,7 @@ pub(super) async fn post_landing(
             requested_by: None,
             kind: LandingKind::Explicit,
         },
-        LANDING_TIMEOUT,
+        arrival_time,
     )
     .await?;
     if let Some((tip, conflicts)) = outcome.find_conflicts() {
@@ -109,6 +114,39 @@ pub(super) async fn list_branches(
     _: Parameters<NoParameters>,
 ) -> HttpResult {
     context.answer_query(LocalQueries::list_branches).await
+}
+
+/// As [`request_landing`], and fails if the branch may have been unprotected since the client gave `request` up.
+async fn request_explicit_landing(
+    context: &ServerContext,
+    caller: &Caller,
+    mut request: LandingRequest,
+    ArrivalTime(arrival_time): ArrivalTime,
+) -> ApiResult<LandingOutcome> {
+    if !context.hub().shared().get_membership().is_finalized() {
+        return request_landing(context, caller, request, LANDING_TIMEOUT).await;
+    }
+    caller.check_permission(request.authorize(&caller.token))?;
+    super::fairness::charge_time(weir_node::fairness::LANDING_COST);
+    let branch = request.branch.clone();
+    let mut request = BranchRequest::Fenced(Fence::default(), BranchRequest::Land(request).into());
+    loop {
+        let result = context.hub().ask_leader(request.clone(), LANDING_TIMEOUT);
+        let fence = match result.await.map_err(describe_leader_error)? {
+            BranchResponse::Landing(outcome) => return Ok(outcome),
+            BranchResponse::Fence(fence) => fence,
+            response => unreachable!("a landing was answered with {response:?}"),
+        };
+        if let Some(delay) = find_unsafe_delay(arrival_time, fence) {
+            let message = format!(
+                "the request may be {} ms old, and {branch} may have been unprotected meanwhile",
+                delay.as_millis()
+            );
+            return Err(ApiError::new(ErrorCode::Unavailable, message)
+                .with_hint("to land and protect the branch, send the same request again"));
+        }
+        request.set_fence(fence);
+    }
 }
 
 async fn request_landing(

@@ -175,7 +175,7 @@ pub(super) async fn post_pause(
 }
 
 /// Returns the age of a request, if its client may have given up and the value of `fence` may have changed since it arrived.
-fn find_unsafe_delay(arrival_time: Instant, fence: Fence) -> Option<Duration> {
+pub(super) fn find_unsafe_delay(arrival_time: Instant, fence: Fence) -> Option<Duration> {
     let value_age = Duration::from_millis(fence.value_age_milliseconds);
     Some(arrival_time.elapsed()).filter(|&delay| delay > MAX_REQUEST_DELAY.max(value_age))
 }

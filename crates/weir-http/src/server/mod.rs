@@ -95,7 +95,10 @@ fn create_router(context: ServerContext) -> Router {
         .route("/v1/blobs/{id}", put(writes::put_blob))
         .route("/v1/manifests", post(writes::post_manifest))
         .route("/v1/push", post(writes::post_push))
-        .route("/v1/landings", post(landings::post_landing))
+        .route(
+            "/v1/landings",
+            post(landings::post_landing).layer(map_request(arrival::add_arrival_time)),
+        )
         .route("/v1/branches", get(landings::list_branches))
         .route("/v1/tags", get(ledgers::list_tags).post(ledgers::post_tag))
         .route("/v1/revision", get(reads::resolve_revision))

@@ -34,6 +34,7 @@ pub(super) fn describe_tags(store: &Store) -> ApiResult<TagList> {
         created_by: tag.created_by,
         time: format_unix_time(tag.time),
     };
+    weir_sync::require_complete_ledger(store, weir_format::Ledger::Tags)?;
     let mut tags = Vec::new();
     for tag in weir_sync::list_tags(store)? {
         // A page does not reference its commits, so it may arrive first. A scoped leaf fetches one when it is named.

@@ -35,7 +35,7 @@ pub(super) fn estimate_request_cost(frame: &ParsedFrame, lane: Lane) -> Option<D
             Some(PUSH_COST + Duration::from_nanos(nanoseconds))
         }
         Message::Branch(BranchMessage::Request { request, .. }) => Some(match request {
-            BranchRequest::Land(_) => LANDING_COST,
+            _ if request.get_landing().is_some() => LANDING_COST,
             BranchRequest::ConfirmTips | BranchRequest::ListChecks(_) => REQUEST_COST,
             _ => ENTRY_COST,
         }),

@@ -2,8 +2,21 @@
 
 use weir_format::Id;
 use weir_protocol::{
-    BranchMessage, BranchRequest, BranchResponse, LockAction, LockOutcome, LockRequest, Message,
+    BranchMessage, BranchRequest, BranchResponse, Fence, LandingKind, LandingRequest, Limits,
+    LockAction, LockOutcome, LockRequest, Message,
 };
+
+fn create_landing(branch_globs: &[&str]) -> BranchRequest {
+    let branch_globs = Vec::from_iter(branch_globs.iter().map(|&glob| glob.to_owned()));
+    BranchRequest::Land(LandingRequest {
+        source: Id([1; 32]),
+        branch: "main".into(),
+        message: None,
+        requested_by: None,
+        kind: LandingKind::Explicit,
+        limits: Limits::new(branch_globs, Vec::new()).unwrap(),
+    })
+}
 
 pub(crate) fn list_messages() -> Vec<Message> {
     vec![
@@ -33,5 +46,14 @@ pub(crate) fn list_messages() -> Vec<Message> {
                 tag_page: Id([2; 32]),
             },
         },
+        Message::Branch(BranchMessage::Request {
+            request_id: 1,
+            request: BranchRequest::Fenced(Fence::default(), create_landing(&[]).into()),
+        }),
+        Message::Branch(BranchMessage::Request {
+            request_id: 1,
+            request: BranchRequest::Fenced(Fence::default(), create_landing(&["task/*"]).into()),
+        }),
+        Message::Branch(BranchMessage::MissingLedgers(Vec::new())),
     ]
 }

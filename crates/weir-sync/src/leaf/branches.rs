@@ -8,6 +8,7 @@ use weir_protocol::{BranchMessage, BranchRecord, BranchRequest, BranchResponse};
 use weir_store::{Store, StoreError};
 
 use super::tag_pages::TagPageFetcher;
+use crate::missing_ledgers::{clear_dropped_ledgers, record_missing_ledger};
 use crate::replica::{Replica, compute_backoff};
 use crate::tips::{RecordStage, TipTable, is_lost_ledger};
 use crate::{ConnectionId, ErrorCode, Identity, Message, Response, SyncError, Time};
@@ -217,7 +218,17 @@ impl BranchClient {
     ) {
         match message {
             BranchMessage::Records(records) => self.add_records(replica, connection, &records),
-            BranchMessage::Epoch { epoch, names } => drop(self.tips.set_epoch(epoch, &names)),
+            BranchMessage::Epoch { epoch, names } => {
+                self.tips.set_epoch(epoch, &names);
+                clear_dropped_ledgers(replica, epoch, &names);
+            }
+            BranchMessage::MissingLedgers(records) => {
+                for record in records {
+                    if is_stored(replica, &record) && !self.tips.includes(&record) {
+                        record_missing_ledger(replica, &record);
+                    }
+                }
+            }
             BranchMessage::Pages(records) => {
                 self.tag_pages.handle_pages(replica, connection, records)
             }

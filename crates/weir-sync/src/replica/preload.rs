@@ -45,22 +45,22 @@ pub(crate) fn preload_message(store: &Store, message: &Message) {
                 store.list_timeline_after(cursor, INLINE_TIMELINE_PAGE_SIZE)
             });
         }
-        Message::Branch(BranchMessage::Request {
-            request: BranchRequest::Land(landing),
-            ..
-        }) => preload_visibility(store, [landing.source]),
+        Message::Branch(BranchMessage::Request { request, .. }) => preload_source(store, request),
         Message::Branch(BranchMessage::Records(records)) => {
             preload_visibility(store, records.iter().filter_map(|record| record.get_tip()));
         }
         Message::Ordering(body) => match OrderingMessage::decode(body) {
-            Ok(OrderingMessage::Forward {
-                request: BranchRequest::Land(landing),
-                ..
-            }) => preload_visibility(store, [landing.source]),
+            Ok(OrderingMessage::Forward { request, .. }) => preload_source(store, &request),
             Ok(OrderingMessage::WatchVisible(ids)) => preload_visibility(store, ids),
             _ => {}
         },
         _ => {}
+    }
+}
+
+fn preload_source(store: &Store, request: &BranchRequest) {
+    if let Some(landing) = request.get_landing() {
+        preload_visibility(store, [landing.source]);
     }
 }
 

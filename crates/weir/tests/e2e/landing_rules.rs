@@ -1,6 +1,7 @@
 //! What one landing consists of, which branch names select its target, and how it is cancelled.
 
 mod cancellations;
+mod delayed_requests;
 mod lost_ledgers;
 mod own_landings;
 mod pushes;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_format::Ledger;
 use weir_protocol::{BranchMessage, BranchRecord, EncodedMessage};
 
+use super::records::StoredBranchRecords;
 use crate::hub::slots::{SLOT_COUNT, get_next_slot_time, get_slot_index};
 use crate::replica::Replica;
 use crate::tips::TipTable;
@@ -70,13 +71,19 @@ impl RecordFeed {
     pub(super) fn attach_connection(
         &mut self,
         replica: &mut Replica,
-        tips: &TipTable,
+        records: &StoredBranchRecords,
         id: ConnectionId,
     ) {
         if replica.get_state() == NodeState::Recovering {
             self.early_clients.push(id);
             return;
         }
+        let missing_ledgers = records.list_missing_ledgers();
+        if !missing_ledgers.is_empty() {
+            let message = BranchMessage::MissingLedgers(missing_ledgers);
+            replica.send(id, &Message::Branch(message));
+        }
+        let tips = records.shown();
         send_to_clients(replica, [id], BranchMessage::Records(tips.list_durable()));
         send_epoch(replica, tips, [id]);
         let index = match replica.connections.get(&id) {
@@ -128,12 +135,12 @@ impl RecordFeed {
     pub(super) fn poll(
         &mut self,
         replica: &mut Replica,
-        tips: &TipTable,
+        records: &StoredBranchRecords,
         shown_records: Vec<BranchRecord>,
     ) {
         if replica.get_state() != NodeState::Recovering {
             for id in std::mem::take(&mut self.early_clients) {
-                self.attach_connection(replica, tips, id);
+                self.attach_connection(replica, records, id);
             }
         }
         let tags_name = BranchRecord::get_ledger_name(Ledger::Tags);
@@ -186,12 +193,11 @@ mod tests {
     use super::*;
     use crate::replica::fixture::{create_hub_replica, take_messages};
     use crate::replica::{Role, fixture::add_connection};
-    use crate::tips::RecordStage;
 
     #[test]
     fn a_scoped_leaf_gets_a_record_of_the_tags_before_its_next_slot() {
         let replica = &mut create_hub_replica();
-        let tips = TipTable::load(&replica.store, RecordStage::Shown).unwrap();
+        let records = StoredBranchRecords::load(replica).unwrap();
         let id = add_connection(replica, "leaf", Role::Peer);
         let mut feed = RecordFeed::default();
         feed.groups[get_slot_index(id)].subscribers.insert(id);
@@ -206,7 +212,7 @@ mod tests {
                 is_adopting: false,
                 former_tip: None,
             };
-            feed.poll(replica, &tips, vec![record]);
+            feed.poll(replica, &records, vec![record]);
             assert_eq!(take_messages(replica).len(), expected_count, "{index}");
         }
     }

@@ -66,21 +66,17 @@ impl PendingRequest {
 
     /// Returns the connection of a client's landing.
     fn get_landing_connection(&self) -> Option<ConnectionId> {
-        let request = match &self.request {
-            BranchRequest::Fenced(_, request) => request,
-            request => request,
-        };
-        match (self.caller, request) {
-            (Caller::Client(id, _), BranchRequest::Land(_)) => Some(id),
+        match (self.caller, self.request.get_landing()) {
+            (Caller::Client(id, _), Some(_)) => Some(id),
             _ => None,
         }
     }
 
     fn estimate_bytes(&self) -> usize {
+        if let Some(request) = self.request.get_landing() {
+            return REQUEST_BYTES + request.message.as_ref().map_or(0, String::len);
+        }
         match &self.request {
-            BranchRequest::Land(request) => {
-                REQUEST_BYTES + request.message.as_ref().map_or(0, String::len)
-            }
             BranchRequest::CreateTags(tags) => {
                 REQUEST_BYTES + tags.iter().map(Tag::get_max_bytes).sum::<usize>()
             }
@@ -142,7 +138,7 @@ impl Forwarder {
         {
             return caller.reply(replica, Err(error));
         }
-        if let BranchRequest::Land(landing) = &request
+        if let Some(landing) = request.get_landing()
             && let Some(token_name) = &landing.requested_by
         {
             replica
@@ -260,11 +256,11 @@ impl Forwarder {
         let mut sources = Vec::new();
         for request_id in std::mem::take(&mut self.unsent_numbers) {
             let request = self.requests[&request_id].request.clone();
-            if let BranchRequest::Land(request) = &request {
+            if let Some(request) = request.get_landing() {
                 sources.push(request.source);
             }
             // It only saves a round trip: the leader asks each voter that has not said so.
-            let is_source_visible = matches!(&request, BranchRequest::Land(request)
+            let is_source_visible = matches!(request.get_landing(), Some(request)
                 if matches!(replica.closures.is_known_closed(weir_format::Reference::manifest(request.source)), Ok(true)));
             mesh.send(
                 replica,

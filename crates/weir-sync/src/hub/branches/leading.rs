@@ -115,6 +115,8 @@ pub(super) struct Leading {
     /// The protected branches that are to get their first tips from their heads.
     held_adoptions: Vec<String>,
     fences: Fences,
+    /// The ticket of the last request that ends each branch's protection.
+    unprotection_tickets: BTreeMap<String, u64>,
     revoked_names: RevokedNames,
     /// The requests that must be sent again.
     fence_answers: Vec<(Origin, Fence)>,
@@ -165,6 +167,7 @@ impl Leading {
             held_tasks: BTreeMap::new(),
             held_adoptions,
             fences: Fences::new(leadership, replica.now),
+            unprotection_tickets: BTreeMap::new(),
             revoked_names: RevokedNames::default(),
             fence_answers: Vec::new(),
             new_protections: Vec::new(),
@@ -183,11 +186,18 @@ impl Leading {
     pub(super) fn add_request(
         &mut self,
         replica: &mut Replica,
+        consensus: &Consensus,
         origin: Origin,
         request: BranchRequest,
         is_source_visible: bool,
     ) {
-        let request = match self.fences.admit_request(replica, request) {
+        let restores_protection = request
+            .get_landing()
+            .is_some_and(|landing| self.may_restore_protection(replica, consensus, landing));
+        let request = match self
+            .fences
+            .admit_request(replica, request, restores_protection)
+        {
             Ok(request) => request,
             Err(fence) => return self.fence_answers.push((origin, fence)),
         };
@@ -203,6 +213,9 @@ impl Leading {
             }),
             BranchRequest::SetProtection { branch, policy } => {
                 let ticket = self.add_ticket(replica, origin);
+                if policy.is_none() {
+                    self.unprotection_tickets.insert(branch.clone(), ticket);
+                }
                 self.new_protections.push((ticket, branch, policy));
             }
             BranchRequest::SetPause(request) => {
@@ -373,6 +386,22 @@ impl Leading {
         self.leadership
     }
 
+    /// Whether `request` would protect a branch whose protection has ended, or is about to. Hubs of 0.6.0 forward no
+    /// landing with a fence, so this is false until finalization.
+    fn may_restore_protection(
+        &self,
+        replica: &Replica,
+        consensus: &Consensus,
+        request: &LandingRequest,
+    ) -> bool {
+        let is_unprotecting = (self.unprotection_tickets.get(&request.branch))
+            .is_some_and(|ticket| self.landings.contains_key(ticket));
+        let record = consensus.get_record(&request.branch);
+        request.kind == LandingKind::Explicit
+            && (is_unprotecting || record.is_some_and(|record| !record.is_protected()))
+            && replica.shared.get_membership().is_finalized()
+    }
+
     /// Whether the next tip of `branch` is chosen among its heads.
     fn is_decided_by_heads(&self, consensus: &Consensus, branch: &str) -> bool {
         !consensus
@@ -444,6 +473,18 @@ impl Leading {
                     message: self.leader.describe_fork(&request.branch, request.source),
                 };
                 self.answers.push((ticket, Ok(Answer::Landing(outcome))));
+            }
+            // It has waited here, and only a sender that has not given it up repeats it.
+            Ok(())
+                if request.kind == LandingKind::Explicit
+                    && self.unprotection_tickets.get(&request.branch) > Some(&ticket) =>
+            {
+                let message = format!(
+                    "{} was unprotected while the landing waited",
+                    request.branch
+                );
+                let error = SyncError::new(ErrorCode::Unavailable, message);
+                self.answers.push((ticket, Err(error)));
             }
             Ok(()) => self.leader.land(ticket, request),
             Err(error) => self.answers.push((ticket, Err(error))),

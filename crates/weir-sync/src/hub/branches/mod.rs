@@ -164,8 +164,7 @@ impl Branches {
             self.deferred_landings
                 .add_event(replica, &peer, DeferredLandingEvent::Connected);
         } else {
-            self.feed
-                .attach_connection(replica, self.records.shown(), id);
+            self.feed.attach_connection(replica, &self.records, id);
         }
     }
 
@@ -377,7 +376,7 @@ impl Branches {
         }
         let shown_records = self.records.advance_shown(replica);
         self.replies.poll(replica, &self.records);
-        self.feed.poll(replica, self.records.shown(), shown_records);
+        self.feed.poll(replica, &self.records, shown_records);
     }
 
     pub(super) fn get_leader(&self) -> Option<&str> {
@@ -424,7 +423,13 @@ impl Branches {
                     Some(leading)
                         if !self.is_commit_overdue || request == BranchRequest::ConfirmTips =>
                     {
-                        leading.add_request(replica, origin, request, is_source_visible)
+                        leading.add_request(
+                            replica,
+                            &self.consensus,
+                            origin,
+                            request,
+                            is_source_visible,
+                        )
                     }
                     _ => origin.redirect(replica, &mut self.mesh),
                 }

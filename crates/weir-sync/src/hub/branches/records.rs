@@ -126,6 +126,14 @@ impl StoredBranchRecords {
         })
     }
 
+    /// Returns the records of ledgers that a peer had stored during the recovery, and that this hub does not show.
+    pub(super) fn list_missing_ledgers(&self) -> Vec<BranchRecord> {
+        let is_missing = |record: &&BranchRecord| {
+            record.get_ledger_head().is_some() && !self.shown.includes(record)
+        };
+        Vec::from_iter(self.recovery_records.iter().filter(is_missing).cloned())
+    }
+
     /// Drops the recovery records that are shown. Queries of a ledger fail while one of its records remains.
     fn prune_recovery_records(&mut self, replica: &Replica) {
         self.recovery_records

@@ -64,6 +64,33 @@ fn abandoned_policy_does_not_replace_a_later_one() {
 }
 
 #[test]
+fn abandoned_landing_does_not_undo_a_later_unprotect() {
+    for head_start_steps in 0..30 {
+        let (mut cluster, root) = start_finalized_cluster(3);
+        let source = cluster.push_task("hub-a", root);
+        cluster.run_for(seconds(0.1));
+        let landing = BranchRequest::Land(LandingRequest {
+            source,
+            branch: "main".to_owned(),
+            message: None,
+            limits: Default::default(),
+            requested_by: None,
+            kind: LandingKind::Explicit,
+        });
+        let unprotection = BranchRequest::SetProtection {
+            branch: "main".to_owned(),
+            policy: None,
+        };
+        let requests = [landing.clone(), unprotection];
+        let leader = deliver_after_newer_request(&mut cluster, requests, head_start_steps);
+        let record = cluster.get_shown_record(&leader).unwrap();
+        assert!(!record.is_protected(), "{head_start_steps}");
+        cluster.request(&leader, Request::Branch(landing)).unwrap();
+        assert!(cluster.get_shown_record(&leader).unwrap().is_protected());
+    }
+}
+
+#[test]
 fn first_tip_contains_an_acknowledged_head_that_the_leader_lacks() {
     for is_landing in [false, true] {
         let (mut cluster, root) = Cluster::start_with_root(3);

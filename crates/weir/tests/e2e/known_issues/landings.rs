@@ -1,48 +1,34 @@
 //! Requests that arrive after their client has repeated them.
 
-use std::time::Duration;
-
 use serde_json::json;
 
 use crate::http::Api;
-use crate::support::{Cluster, collect_field, get_string, wait_until};
-
-/// Returns whether a landing on a connection that was idle since before an `unprotect` of `branch` protects it again.
-fn is_protected_by_delayed_landing(cluster: &Cluster, branch: &str) -> bool {
-    let agent = cluster.clone_agent(branch, &["--no-daemon"]);
-    agent.write_file("file", "");
-    let commit = agent.run_json(&["commit", "-m", "Add", "--branch", branch, "--push"]);
-    let request = json!({"source": get_string(&commit, "id"), "branch": branch});
-    let is_protected = |api: &Api| {
-        let list = api.get("/v1/branches").expect_json();
-        collect_field(&list["branches"], "name").contains(&branch.into())
-    };
-    // A hub cannot tell the next request on this connection from one whose packets have been dropped since this response.
-    let idle_api = Api::connect(cluster, "hub-1");
-    assert!(!is_protected(&idle_api));
-    std::thread::sleep(Duration::from_secs(1));
-
-    let api = Api::connect(cluster, "hub-2");
-    wait_until("the repeated request has landed", || {
-        api.post_json("/v1/landings", &request).status == 200
-    });
-    (cluster.run_admin_command(&["branch", "unprotect", branch])).expect_success();
-    wait_until("the branch is unprotected", || !is_protected(&api));
-    if idle_api.post_json("/v1/landings", &request).status == 200 {
-        wait_until("the branch is protected", || is_protected(&api));
-    }
-    is_protected(&api)
-}
+use crate::landing::{commit_task, start_repository};
+use crate::support::{Cluster, get_string, wait_until};
 
 #[test]
-#[should_panic(expected = "known issue: a delayed landing protects the branch again")]
-fn delayed_copy_of_a_landing_does_not_undo_a_later_unprotect() {
+#[should_panic(expected = "known issue: a result that a proxy has held replaces a later one")]
+fn check_result_that_a_proxy_has_held_replaces_no_later_one() {
     let cluster = Cluster::start(2);
-    // A hub that is briefly without a leader refuses the copy too.
-    for attempt in 0..5 {
-        assert!(
-            !is_protected_by_delayed_landing(&cluster, &format!("release-{attempt}")),
-            "known issue: a delayed landing protects the branch again"
+    let id = commit_task(&start_repository(&cluster), "task", "file", "text");
+    let token = cluster.run_admin_command(&["token", "create", "ci", "--check", "unit"]);
+    let authorization = format!("Bearer {}", get_string(&token.expect_json(), "token"));
+    let put_state = |state: &str| {
+        let api = Api::connect(&cluster, "hub-1").with_authorization(&authorization);
+        let path = format!("/v1/manifests/{id}/checks/unit");
+        let body = json!({ "state": state }).to_string();
+        api.send("PUT", &path, body.as_bytes()).status
+    };
+    // A hub that is briefly slow refuses the copy too.
+    for _ in 0..20 {
+        for state in ["passed", "failed"] {
+            wait_until("the result is set", || put_state(state) == 200);
+        }
+        // The proxy connects only now, and sends its copy of the first request once.
+        assert_ne!(
+            put_state("passed"),
+            200,
+            "known issue: a result that a proxy has held replaces a later one"
         );
     }
 }

@@ -49,14 +49,16 @@ fn hub_that_has_lost_a_check_result_fails_the_query() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new clone lists no check")]
 fn clone_of_a_hub_that_has_lost_a_check_result_fails_the_query() {
     let cluster = lose_check_result();
     let agent = cluster.clone_pinned_agent("new", "hub-2");
-    let outcome = agent.try_json(&["heads", "--long"]);
-    assert_ne!(
-        outcome.exit_status,
-        Some(0),
-        "known issue: a new clone lists no check"
-    );
+    (agent.try_json(&["heads", "--long"])).expect_error(4, "damaged");
+    // Other commands need no check result.
+    agent.run_json(&["heads"]);
+    agent.run_json(&["tag", "--list"]);
+    commit_task(&agent, "later", "later", "text");
+
+    cluster.stop();
+    agent.kill_daemon();
+    (agent.try_json(&["heads", "--long"])).expect_error(4, "damaged");
 }

@@ -41,10 +41,12 @@ impl Fences {
     }
 
     /// Returns `request` without its fence if it may run, and otherwise the fence with which to send it again.
+    /// A landing needs one only if it `restores_protection`.
     pub(super) fn admit_request(
         &mut self,
         replica: &Replica,
         request: BranchRequest,
+        restores_protection: bool,
     ) -> Result<BranchRequest, Fence> {
         let (fence, request) = match request {
             BranchRequest::Fenced(fence, request) => (Some(fence), *request),
@@ -56,6 +58,7 @@ impl Fences {
                 (None, Companion::Controls.get_record_name(&request.branch))
             }
             BranchRequest::SetCheck(id, result) => (Some(*id), result.name.clone()),
+            BranchRequest::Land(request) if restores_protection => (None, request.branch.clone()),
             _ => return Ok(request),
         };
         let (min_number, change_time) =
@@ -68,6 +71,10 @@ impl Fences {
                 value_age_milliseconds: replica.get_age(change_time).as_millis() as u64,
                 ..self.current
             });
+        }
+        // Concurrent landings must not invalidate each other's fences.
+        if restores_protection {
+            return Ok(request);
         }
         self.current.number += 1;
         let change = (self.current.number, replica.now);
