@@ -248,7 +248,8 @@ pub(crate) fn check_branch_choice(
         return check_branch_has_no_tip(branch, session, context);
     }
     check_branch_is_free(branch, start_id, session, context)?;
-    session.update_saved_state(Durability::Unsynced, |state| {
+    // Without the record, `check_heads_are_related` would accept the head of another tree that chose the same name.
+    session.update_saved_state(Durability::Synced, |state| {
         state.own_branches.insert(0, branch.to_owned());
         state.own_branches.truncate(OWN_BRANCH_COUNT);
         Ok(())

@@ -100,3 +100,16 @@ fn external_tools_show_that_a_commit_syncs_the_links_to_its_log() {
         assert!(trace.lines().any(is_sync), "{directory}: {trace}");
     }
 }
+
+#[test]
+#[ignore = "needs strace"]
+fn external_tools_show_that_a_new_branch_name_is_synced_before_its_first_commit() {
+    let cluster = Cluster::start(2);
+    let agent = cluster.clone_agent("agent", &["--no-daemon"]);
+    agent.write_file("file", "content");
+    let arguments = ["commit", "-m", "Add", "--branch", "task"];
+    let trace = trace_command(&cluster, &agent, &arguments);
+    let (preparation, _) = trace.split_once(".log>").unwrap();
+    let is_state_sync = |line: &str| line.contains("fdatasync(") && line.contains("/.weir/state/");
+    assert!(preparation.lines().any(is_state_sync), "{trace}");
+}
