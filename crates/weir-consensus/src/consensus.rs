@@ -17,7 +17,7 @@ use crate::formation::find_blocker;
 use crate::joiner::{Joiner, NO_EPOCH};
 use crate::log::{LOG_FILE_NAME, LoadedLog, Log, LogWriter, load_log};
 use crate::message::{Message, Probe, RaftEnvelope, RoundProbe};
-use crate::replica::{Environment, Replica};
+use crate::replica::{BoundState, Environment, Replica};
 use crate::reports::Reports;
 use crate::rounds::Rounds;
 use crate::state::{ReplicatedState, list_names};
@@ -179,8 +179,11 @@ impl Consensus {
     pub fn handle_connect(&mut self, peer: &str) {
         self.environment.exit_times.remove(peer);
         self.environment.connected_peers.insert(peer.to_owned());
-        // A hub without a log may need this peer's report before it serves.
-        if self.replica.is_none() {
+        // A hub without a log may need this peer's report before it serves. One without a bound must ask before the
+        // peer subscribes to batches, behind which a probe can wait for minutes on a slow link.
+        if (self.replica.as_ref())
+            .is_none_or(|replica| replica.node.get_bound() == BoundState::Unknown)
+        {
             self.probe_time = self.environment.now;
             self.needs_poll = true;
         }

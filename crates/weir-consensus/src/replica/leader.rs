@@ -27,6 +27,33 @@ struct Barrier {
     is_requested: bool,
 }
 
+/// A change of voters that the leader has yet to propose.
+struct Plan {
+    configuration: Configuration,
+    start_time: Time,
+    /// The index and the time of the last entry that was appended to measure the remaining voters.
+    test_entry: Option<(u64, Time)>,
+}
+
+impl Plan {
+    /// Whether a majority of the planned voters has stored a new entry within [`STALL_TIMEOUT`]. It appends one entry at
+    /// a time to find out.
+    fn test_voters(&mut self, now: Time, node: &mut Node) -> bool {
+        if let Some((index, append_time)) = self.test_entry {
+            let voters = &self.configuration.voters;
+            let holders = (voters.keys()).filter(|&&id| node.get_matched_index(id) >= index);
+            if 2 * holders.count() <= voters.len() {
+                return false;
+            }
+            if now < append_time + STALL_TIMEOUT {
+                return true;
+            }
+        }
+        self.test_entry = Some((node.append_command(&Command::Barrier { nonce: 0 }), now));
+        false
+    }
+}
+
 /// The state of one term's leader.
 pub(super) struct Leader {
     pub(super) leadership: Leadership,
@@ -43,8 +70,7 @@ pub(super) struct Leader {
     /// The newest barrier for each hub.
     barriers: BTreeMap<String, Barrier>,
     next_transfer_time: Time,
-    /// The next configuration, and since when it has been planned.
-    plan: Option<(Configuration, Time)>,
+    plan: Option<Plan>,
     /// The last tick before which a majority had sent new messages.
     majority_time: Time,
     /// The ticks since `majority_time`. A pause of this hub counts as one.
@@ -295,17 +321,28 @@ impl Leader {
         let Some(next) = plan_configuration(state, &observations) else {
             return;
         };
-        let plan_time = match previous_plan {
-            Some((planned, time)) if planned == next => time,
-            _ => now,
+        let mut plan = match previous_plan {
+            Some(plan) if plan.configuration == next => plan,
+            _ => Plan {
+                configuration: next,
+                start_time: now,
+                test_entry: None,
+            },
         };
         // A voter that has just died still counts as reachable, so both majorities must have answered since.
-        let has_answered = |voters| has_majority_sent(node, contacts, voters, plan_time);
-        let voters = &state.configuration.voters;
-        if next.voters == *voters || (has_answered(voters) && has_answered(&next.voters)) {
-            node.append_command(&Command::Configure(next));
+        let has_answered = |voters| has_majority_sent(node, contacts, voters, plan.start_time);
+        let (voters, next_voters) = (&state.configuration.voters, &plan.configuration.voters);
+        let is_ready = next_voters == voters || (has_answered(voters) && has_answered(next_voters));
+        // The remaining voters must commit the promotion when a demoted one returns, so they may not be far behind.
+        let demotes_exited_voter = (observations.exited.iter()).any(|id| {
+            voters.contains_key(id)
+                && !observations.obsolete.contains(id)
+                && !next_voters.contains_key(id)
+        });
+        if is_ready && (!demotes_exited_voter || plan.test_voters(now, node)) {
+            node.append_command(&Command::Configure(plan.configuration));
         } else {
-            self.plan = Some((next, plan_time));
+            self.plan = Some(plan);
         }
     }
 }

@@ -456,6 +456,7 @@ impl Hub {
             .filter(|reference| reference.kind == Kind::Admin);
         let admin_ids: Vec<_> = admin_records.map(|reference| reference.id).collect();
         if !admin_ids.is_empty() {
+            self.recovery.handle_admin_records(&self.replica);
             self.apply_admin_records(&admin_ids);
         }
         let replica = &mut self.replica;
@@ -527,6 +528,8 @@ impl Hub {
         self.peers.remove_revoked(&mut self.replica);
         self.peers.dial(&mut self.replica);
         self.peers.record_absences(&self.replica);
+        self.replication.missing_artifacts.has_bulk_backlog =
+            self.peers.has_bulk_backlog(&self.replica);
         if !self.is_accepting_pushes(false) {
             let error = self.make_state_error();
             self.pushes.reject_all(&mut self.replica, &error);

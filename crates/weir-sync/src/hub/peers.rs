@@ -428,6 +428,16 @@ impl Peers {
         highest.count_batches_ahead_of(&replica.storage.durable)
     }
 
+    /// Whether a responsive peer holds a bulk batch that this hub has not received.
+    pub(crate) fn has_bulk_backlog(&self, replica: &Replica) -> bool {
+        let holders = self.values().filter(|peer| {
+            peer.is_responsive(replica) && peer.get_connection(replica, Lane::Bulk).is_some()
+        });
+        (holders.flat_map(|peer| peer.durable.iter())).any(|(origin, sequence)| {
+            origin.lane() == Lane::Bulk && sequence > replica.storage.staged.get(origin)
+        })
+    }
+
     /// Returns the batches that would be lost with this hub's disk, as origins with a first and a last sequence number.
     pub(crate) fn list_sole_copies(&self, replica: &Replica) -> Vec<(Origin, u64, u64)> {
         let holders = self.values().filter(|peer| peer.can_confirm());

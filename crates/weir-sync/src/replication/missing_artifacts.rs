@@ -58,6 +58,8 @@ pub(crate) struct MissingArtifactFetcher {
 
     /// Whether a scoped leaf is fetching a closure, which includes what its deferred artifacts lack.
     pub is_suspended: bool,
+    /// Whether a hub's peers have announced bulk batches that it lacks. The ring may not have started to deliver them.
+    pub has_bulk_backlog: bool,
 }
 
 /// Who is asked for the references that a job found absent.
@@ -180,7 +182,20 @@ impl MissingArtifactFetcher {
     /// Whether what is missing is probably in flight, so that a request would only duplicate it.
     fn is_receiving_backlog(&self, replica: &Replica) -> bool {
         replica.get_state() == NodeState::Recovering
+            || self.has_bulk_backlog
             || replica.has_recent_bulk_data(BULK_IDLE_TIMEOUT)
+    }
+
+    /// Returns the bulk connection of a peer that is delivering this hub's backlog, if there is one.
+    fn find_bulk_source(&self, replica: &Replica) -> Option<ConnectionId> {
+        let sources = replica.connections.iter().filter(|(_, connection)| {
+            self.has_bulk_backlog
+                && connection.role == Role::Peer
+                && connection.lane == Lane::Bulk
+                && replica.get_age(connection.last_data_time) < MAX_POSTPONEMENT
+        });
+        let source = sources.max_by_key(|(_, connection)| connection.last_data_time);
+        source.map(|(&id, _)| id)
     }
 
     pub(super) fn begin_round(&mut self, replica: &mut Replica) {
@@ -304,7 +319,15 @@ impl MissingArtifactFetcher {
         if !lacking.is_empty() {
             let reference_count = collect_references(lacking.iter().copied()).len();
             let fan_out = (self.budget as usize / (4 * reference_count)).clamp(1, MAX_FAN_OUT);
-            let targets = self.choose_targets(replica, fan_out);
+            let mut targets = self.choose_targets(replica, fan_out);
+            // What is missing is then probably large and on its way. A copy from each peer would block every small lane.
+            let bulk_source = self.find_bulk_source(replica);
+            let may_ask = |role: &Role| bulk_source.is_none() || *role != Role::Peer;
+            targets.retain(|id| may_ask(&replica.connections[id].role));
+            targets.extend(
+                bulk_source
+                    .filter(|id| replica.connections[id].fetches.len() < MAX_TIMED_FETCH_COUNT),
+            );
             let mut asked: Vec<_> = targets
                 .iter()
                 .filter_map(|&id| self.request_missing_artifacts(replica, id, &lacking, None))
@@ -313,7 +336,7 @@ impl MissingArtifactFetcher {
                 .iter()
                 .map(|entry| &*entry.deferred.arrival.sender)
                 .collect();
-            for id in self.list_fetch_targets(replica, |_| true) {
+            for id in self.list_fetch_targets(replica, may_ask) {
                 let name = replica.connections[&id].name.clone();
                 if senders.contains(&*name) && !targets.contains(&id) {
                     let mut own = lacking.clone();

@@ -28,34 +28,6 @@ fn a_restart_beside_a_silent_voter_leaves_a_leader() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the two healthy hubs have no leader")]
-fn a_restart_beside_a_voter_behind_slow_links_leaves_a_leader() {
-    let mut cluster = Cluster::start(3);
-    cluster.run_for(seconds(2.0));
-    for hub in ["hub-a", "hub-b"] {
-        let direction = (hub.to_owned(), "hub-c".to_owned());
-        cluster.network.bandwidths.insert(direction, 1e4);
-    }
-    for seed in 0..500 {
-        cluster.begin_hub_push("hub-a", &[make_blob(seed, 10_000)]);
-        cluster.run_for(seconds(0.1));
-    }
-    assert!(has_leader(&mut cluster, "hub-a"));
-    cluster.network.kill("hub-b");
-    cluster.run_for(seconds(3.0));
-    cluster.start_hub("hub-b");
-    cluster.run_for(seconds(20.0));
-    let has_majority_leader = has_leader(&mut cluster, "hub-a");
-    cluster.network.bandwidths.clear();
-    cluster.run_for(seconds(600.0));
-    assert!(has_leader(&mut cluster, "hub-a"));
-    assert!(
-        has_majority_leader,
-        "known issue: the two healthy hubs have no leader"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: the commit has lost its pusher")]
 fn a_commit_that_only_another_leaf_supplies_keeps_its_pusher() {
     assert!(

@@ -140,11 +140,20 @@ fn commands_that_find_voters_still_repeat_the_revocations_that_the_hubs_have_los
 
 #[test]
 fn restored_hubs_answer_no_revoked_token_before_bootstrap() {
+    check_revoked_token_before_bootstrap(false);
+}
+
+#[test]
+fn empty_hub_with_its_position_file_answers_no_revoked_token_before_bootstrap() {
+    check_revoked_token_before_bootstrap(true);
+}
+
+fn check_revoked_token_before_bootstrap(keeps_position_files: bool) {
     let (cluster, _) = start_cluster(2);
     let config = create_token(&cluster, "leaked");
     create_backup(&cluster).expect_success();
     (cluster.run_admin_command(&["token", "revoke", "leaked"])).expect_success();
-    remove_disks(&cluster, false);
+    remove_disks(&cluster, keeps_position_files);
     restore_hub(&cluster, "hub-1");
     let _hubs = ["hub-1", "hub-2"].map(|name| cluster.spawn_hub(name));
     wait_until("the hubs wait for the command", || {

@@ -60,6 +60,8 @@ pub(super) struct Recovery {
     cluster: RecordedCluster,
     /// Whether the last attempt to finish lacked only an operator's command.
     is_waiting_for_bootstrap: bool,
+    /// Whether the hub accepts tokens only because it knows none but the configured ones.
+    has_only_configured_tokens: bool,
 }
 
 fn send_target(replica: &mut Replica, id: ConnectionId, request_id: u64) {
@@ -83,6 +85,7 @@ impl Recovery {
                 ..RecordedCluster::default()
             },
             is_waiting_for_bootstrap: false,
+            has_only_configured_tokens: false,
         }
     }
 
@@ -159,11 +162,19 @@ impl Recovery {
                     .list_admin_ids()
                     .is_ok_and(|ids| ids.is_empty())
             {
+                self.has_only_configured_tokens = true;
                 replica.shared.set_may_lack_revocations(false);
             }
             for (name, vector) in position.peer_vectors {
                 peers.restore_announced(&name, vector);
             }
+        }
+    }
+
+    /// Call it before stored admin records are applied. A restored peer supplies tokens without their later revocations.
+    pub(crate) fn handle_admin_records(&mut self, replica: &Replica) {
+        if std::mem::take(&mut self.has_only_configured_tokens) {
+            replica.shared.set_may_lack_revocations(true);
         }
     }
 
@@ -371,12 +382,13 @@ impl Recovery {
         // A peer sends its revocations before its state. Restored hubs get the later ones only with the start of a group,
         // and a new cluster has none.
         let is_new_cluster = || replica.shared.get_membership().get_min_epoch() == 0;
-        if replica.shared.may_lack_revocations()
+        if (replica.shared.may_lack_revocations() || self.has_only_configured_tokens)
             && (peers.values().any(Peer::can_confirm)
                 || (peers.values().all(|peer| peer.state.is_some())
                     && (is_new_cluster() || is_group_started(replica)))
                 || self.phase == Phase::Complete)
         {
+            self.has_only_configured_tokens = false;
             replica.shared.set_may_lack_revocations(false);
         }
         if self.phase == Phase::Complete {

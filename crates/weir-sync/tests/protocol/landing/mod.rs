@@ -10,6 +10,7 @@ mod leader_changes;
 mod minority;
 mod protection;
 mod requests;
+mod slow_links;
 mod tips;
 mod token_expiry;
 mod unknown_branches;
