@@ -172,11 +172,12 @@ pub(super) fn run_cluster_command(
             let next_step = format!("Next: weir clone {} DIR", status.client_config);
             return context.print_result(&status, || status.format_table() + &next_step);
         }
-        ClusterCommand::Status(directory) => {
-            ClusterStatus::collect(&ClusterDirectory::open(&directory.resolve(context))?)?
-        }
+        ClusterCommand::Status(directory) => ClusterStatus::collect(&ClusterDirectory::open(
+            &directory.resolve(context),
+            context,
+        )?)?,
         ClusterCommand::Wait(directory) => wait_until_stable(
-            &ClusterDirectory::open(&directory.resolve(context))?,
+            &ClusterDirectory::open(&directory.resolve(context), context)?,
             context,
         )?,
         ClusterCommand::Bootstrap(directory) => {

@@ -16,6 +16,8 @@ use weir_node::{
 use weir_os::files::{allow_absence, sync_directory};
 use weir_sync::{HubAddress, Membership};
 
+use super::probes::Prober;
+
 const ADMIN_FILE: &str = "admin.toml";
 const CLIENT_FILE: &str = "client.toml";
 /// Exists from before the first file of a new cluster is written until after the last.
@@ -50,13 +52,14 @@ impl DirectoryOption {
 pub(crate) struct ClusterDirectory {
     pub path: PathBuf,
     pub admin: AdminConfig,
+    pub prober: Prober,
     /// Serializes the commands that change the cluster.
     _lock: Option<File>,
 }
 
 impl ClusterDirectory {
     /// Opens the cluster in `path` for reading.
-    pub(crate) fn open(path: &Path) -> ApiResult<Self> {
+    pub(crate) fn open(path: &Path, context: &CommandContext) -> ApiResult<Self> {
         if !Self::exists(path)? {
             return Err(ApiError::new(
                 ErrorCode::NotFound,
@@ -69,17 +72,18 @@ impl ClusterDirectory {
         Ok(Self {
             path: path.to_owned(),
             admin: AdminConfig::load(&path.join(ADMIN_FILE))?,
+            prober: Prober::new(context),
             _lock: None,
         })
     }
 
     /// Opens the cluster in `path` for a change, after other changes have finished.
     pub(crate) fn open_locked(path: &Path, context: &CommandContext) -> ApiResult<Self> {
-        Self::open(path)?;
+        Self::open(path, context)?;
         let lock = wait_for_directory_lock(path, context)?;
         Ok(Self {
             _lock: Some(lock),
-            ..Self::open(path)?
+            ..Self::open(path, context)?
         })
     }
 
@@ -103,11 +107,12 @@ impl ClusterDirectory {
         let mut cluster = Self {
             path: path.to_owned(),
             admin,
+            prober: Prober::new(context),
             _lock: Some(lock),
         };
         if is_present(&path.join(INCOMPLETE_FILE))? {
             if Self::exists(path)? {
-                let admin = Self::open(path)?.admin;
+                let admin = Self::open(path, context)?.admin;
                 if admin.client.hubs == cluster.get_hubs()
                     && admin.certificate_names == cluster.admin.certificate_names
                 {

@@ -16,6 +16,7 @@ mod group_report;
 mod hub;
 mod links;
 mod membership;
+mod probes;
 mod process;
 mod protection;
 mod reconfiguration_plan;

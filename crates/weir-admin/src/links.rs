@@ -47,6 +47,18 @@ impl Links {
         names.iter().map(count_group).max().unwrap_or(0)
     }
 
+    /// Returns one of `names` that is linked with `removed_name`, and with no other of `names`.
+    pub(super) fn find_dependent_hub<'a>(
+        &self,
+        removed_name: &str,
+        names: &[&'a str],
+    ) -> Option<&'a str> {
+        names.iter().copied().find(|name| {
+            self.are_linked(name, removed_name)
+                && !names.iter().any(|peer| self.are_linked(name, peer))
+        })
+    }
+
     /// Describes a pair of `names` that cannot work together.
     pub(super) fn describe_missing_link(&self, names: &[&str]) -> Option<String> {
         if let Some(name) = names.iter().find(|name| !self.0.contains_key(**name)) {

@@ -118,7 +118,7 @@ pub(crate) fn connect_as_admin(
     cluster: &ClusterDirectory,
     hub: &HubAddress,
 ) -> ApiResult<HubClient> {
-    HubClient::connect_to_address(&cluster.admin.client, hub.clone(), PROBE_TIMEOUT)
+    cluster.prober.connect_to_hub(&cluster.admin.client, hub)
 }
 
 fn fetch_membership(
@@ -186,7 +186,7 @@ pub(super) fn list_running_removed_hubs(
         ..cluster.admin.client.clone()
     };
     let results = map_hubs(&hubs, |hub| {
-        let client = HubClient::connect_to_address(&config, hub.clone(), PROBE_TIMEOUT).ok()?;
+        let client = cluster.prober.connect_to_hub(&config, hub).ok()?;
         let error = client.check_health().err();
         let state = error.and_then(|mut error| error.details.remove("state"));
         let state = state.and_then(|state| serde_json::from_value(state).ok());
@@ -226,7 +226,7 @@ pub(super) fn offer_changes(
     call_any_hub(
         &cluster.admin.client,
         std::slice::from_ref(hub),
-        timeout,
+        cluster.prober.limit_timeout(timeout),
         push,
     )
     .ok()
@@ -240,7 +240,7 @@ pub(super) fn list_pending_hubs(
 ) -> Vec<String> {
     let wait_until_applied = |hub: &HubAddress| -> ApiResult<bool> {
         let client = connect_as_admin(cluster, hub)?;
-        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let deadline = Instant::now() + cluster.prober.limit_timeout(PROBE_TIMEOUT);
         while Instant::now() < deadline {
             if is_applied(&client)? {
                 return Ok(true);

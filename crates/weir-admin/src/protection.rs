@@ -117,7 +117,7 @@ pub fn set_pause(
         .directory
         .as_ref()
         .expect("the caller has checked it");
-    let cluster = ClusterDirectory::open(&context.resolve_path(directory))?;
+    let cluster = ClusterDirectory::open(&context.resolve_path(directory), context)?;
     let request = BranchRequest::SetPause(PauseRequest::new(arguments.name.clone(), is_paused)?);
     let (response, ..) = ask_leader(&cluster, &request, context)?;
     print_pause(
@@ -231,7 +231,7 @@ pub fn set_protection(
     context: &CommandContext,
 ) -> ApiResult<()> {
     let name = arguments.name.clone();
-    let cluster = ClusterDirectory::open(&arguments.directory.resolve(context))?;
+    let cluster = ClusterDirectory::open(&arguments.directory.resolve(context), context)?;
     let is_protected = policy.is_some();
     let request = BranchRequest::SetProtection {
         branch: name.clone(),

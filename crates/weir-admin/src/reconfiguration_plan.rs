@@ -201,7 +201,17 @@ impl Planner<'_> {
         let mut running_names = Vec::from_iter(remaining_hubs.iter().map(|hub| hub.name.as_str()));
         running_names.retain(|name| !absent_names.contains(name));
         if self.view.links.count_largest_group(&running_names) >= MIN_HUB_COUNT {
-            return Ok(());
+            let Some(dependent) = self.view.links.find_dependent_hub(name, &running_names) else {
+                return Ok(());
+            };
+            let message = format!(
+                "without {name}, {dependent} would be isolated: it has a link to no other hub"
+            );
+            return Err(
+                ApiError::new(ErrorCode::Unavailable, message).with_hint(format!(
+                    "repair the network of {dependent} first, or add `--force`"
+                )),
+            );
         }
         if let Some(cause) = self
             .view

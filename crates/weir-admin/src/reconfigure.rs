@@ -247,6 +247,13 @@ impl Reconfiguration {
         context: &CommandContext,
     ) -> ApiResult<()> {
         let plan = self.make_plan(cluster, view)?;
+        if let Some(hub) = &plan.dead_hub
+            && cluster.prober.has_expired()
+        {
+            let message = format!("timed out while waiting for {} to answer", hub.name);
+            return Err(ApiError::new(ErrorCode::Timeout, message)
+                .with_hint("run the same command again, with a longer `--timeout`"));
+        }
         let voter_removal = match &self.removed_name {
             Some(_) if self.revokes_at_once => VoterRemoval::Revoke,
             Some(name) if !view.states.contains_key(name) => {

@@ -290,7 +290,7 @@ fn create_token(arguments: CreateArguments, context: &CommandContext) -> ApiResu
 }
 
 fn list_tokens(path: &Path, context: &CommandContext) -> ApiResult<()> {
-    let membership = ClusterView::fetch_complete(&ClusterDirectory::open(path)?)?;
+    let membership = ClusterView::fetch_complete(&ClusterDirectory::open(path, context)?)?;
     let mut reports: Vec<_> = membership
         .list_tokens()
         .map(|(token, is_revoked)| TokenReport::new(token, is_revoked))
@@ -359,7 +359,7 @@ fn revoke_token(name: &str, path: &Path, context: &CommandContext) -> ApiResult<
         return Err(ApiError::new(ErrorCode::InvalidInput, message));
     }
     // It takes no lock, which a replacement of a hub can hold for hours.
-    let cluster = ClusterDirectory::open(path)?;
+    let cluster = ClusterDirectory::open(path, context)?;
     let view = ClusterView::fetch(&cluster)?;
     let lost_tokens = list_lost_tokens(&cluster, &view.membership)?;
     let (hashes, changes): (Vec<_>, Vec<_>) =

@@ -1,6 +1,7 @@
 //! Only an operator's command starts a group, moves a backup to another epoch, or revokes a hub.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use weir_admin::find_free_addresses;
@@ -11,7 +12,9 @@ use weir_sync::{NodeState, Removal, list_branch_records};
 use crate::backups::{accept_epoch, create_backup, remove_disks, restore_cluster, run_backup};
 use crate::support::hubs::ChildProcess;
 use crate::support::proxy::{BLOCKED, Network};
-use crate::support::{Cluster, CommandExt, TEST_TIMEOUT, build_command, get_string, wait_until};
+use crate::support::{
+    Cluster, CommandExt, Signal, TEST_TIMEOUT, build_command, get_string, wait_until,
+};
 
 const HUBS: [&str; 2] = ["hub-1", "hub-2"];
 
@@ -368,4 +371,33 @@ fn no_command_takes_a_url_for_a_local_path() {
         }
     }
     assert!(!agent.directory.join("s3:").exists());
+}
+
+#[test]
+fn administrator_s_command_keeps_its_timeout_beside_paused_hubs() {
+    let cluster = Cluster::start(2);
+    let signal_hubs = |signal| {
+        for name in HUBS {
+            cluster.signal_hub(name, signal);
+        }
+    };
+    signal_hubs(Signal::STOP);
+    let start_time = Instant::now();
+    let outcome = cluster.run_admin_command(&["cluster", "bootstrap", "--timeout", "0.5"]);
+    let duration = start_time.elapsed();
+    signal_hubs(Signal::CONT);
+    assert_eq!(outcome.exit_status, Some(4));
+    assert!(duration < Duration::from_secs(3), "it took {duration:?}");
+}
+
+#[test]
+fn removal_does_not_take_a_hub_for_dead_because_its_timeout_has_passed() {
+    let cluster = Cluster::start(3);
+    cluster.signal_hub("hub-3", Signal::STOP);
+    let outcome =
+        cluster.run_cluster_command(&["remove-hub", "hub-3", "--force", "--timeout", "0.5"]);
+    cluster.signal_hub("hub-3", Signal::CONT);
+    assert_eq!(outcome.exit_status, Some(4));
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    assert_eq!(cluster.list_hub_names().len(), 3);
 }

@@ -11,7 +11,7 @@ use weir_sync::{AdminChange, AdminKey, Removal};
 use crate::backups::create_backup;
 use crate::support::hubs::{block_on, generate_bytes};
 use crate::support::proxy::{BLOCKED, Network};
-use crate::support::{Cluster, wait_until};
+use crate::support::{Cluster, TEST_TIMEOUT, wait_until};
 
 const HOLDERS: [&str; 2] = ["hub-1", "hub-2"];
 
@@ -188,4 +188,29 @@ fn draining_hub_answers_no_read() {
     cluster.wait_for_state("hub-3", weir_sync::NodeState::Draining);
     let result = check_in.check_served_by(&cluster.connect_http("hub-3").unwrap());
     assert!(result.is_err_and(|error| error.retryable));
+}
+
+#[test]
+fn only_peer_of_a_member_is_not_removed() {
+    let cluster = Cluster::start(4);
+    let network = Network::interpose(&cluster);
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    network.set_rates(BLOCKED, |sender, receiver| {
+        [sender, receiver].contains(&"hub-4") && ![sender, receiver].contains(&"hub-1")
+    });
+    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let hub = HubClient::connect(&admin.client, "hub-4", TEST_TIMEOUT).unwrap();
+    wait_until("hub-4 has one connected peer", || {
+        let peers = hub.get_status().unwrap().node.peers;
+        peers.iter().filter(|peer| peer.release.is_some()).count() == 1
+    });
+    let remove_hub = || cluster.run_cluster_command(&["remove-hub", "hub-1"]);
+    remove_hub().expect_error(4, "unavailable");
+    network.heal();
+    cluster.run_cluster_command(&["wait"]).expect_success();
+    wait_until("hub-4 has reconnected", || {
+        let peers = hub.get_status().unwrap().node.peers;
+        peers.iter().all(|peer| peer.connected)
+    });
+    remove_hub().expect_success();
 }

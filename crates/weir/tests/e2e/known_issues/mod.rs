@@ -5,4 +5,3 @@ mod git;
 mod landings;
 mod mounts;
 mod sandboxes;
-mod timeouts;
