@@ -75,6 +75,14 @@ const SANDBOX_SECTIONS: [&str; 35] = [
     "user",
 ];
 
+/// A sandbox gets neither the keys nor the `gpg` section, so git would fail with these.
+const SIGNATURE_KEYS: [&str; 4] = [
+    "commit.gpgsign",
+    "merge.verifysignatures",
+    "tag.forcesignannotated",
+    "tag.gpgsign",
+];
+
 /// Who can read the `.git` that inherits.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TreeReader {
@@ -218,7 +226,8 @@ fn copy_settings(source: &Path, target: &Path, reader: TreeReader) -> io::Result
 fn is_inherited(entry: &Entry, reader: TreeReader) -> bool {
     let section = entry.key.split('.').next().unwrap_or_default();
     (!PRIVATE_SECTIONS.contains(&section) || INHERITED_CORE_KEYS.contains(&&*entry.key))
-        && (reader == TreeReader::Host || SANDBOX_SECTIONS.contains(&section))
+        && (reader == TreeReader::Host
+            || SANDBOX_SECTIONS.contains(&section) && !SIGNATURE_KEYS.contains(&&*entry.key))
 }
 
 fn append_text(path: &Path, text: &[u8]) -> io::Result<()> {

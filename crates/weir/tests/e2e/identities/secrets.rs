@@ -46,6 +46,24 @@ fn a_sandbox_inherits_no_credential_from_gits_settings() {
 }
 
 #[test]
+fn git_commits_in_a_sandbox_whose_host_signs_its_commits() {
+    let Some(host) = Host::start() else { return };
+    for (key, value) in [
+        ("commit.gpgSign", "true"),
+        ("tag.gpgSign", "true"),
+        ("gpg.format", "ssh"),
+        ("user.signingKey", "/absent/key"),
+        ("user.name", "Inherited"),
+        ("user.email", "inherited@example.com"),
+    ] {
+        run_git(&host.leaf.directory, &["config", key, value], b"");
+    }
+    let script =
+        "git commit -q --allow-empty -m Private; git tag -m Tag tag; git log -1 --format=%s tag";
+    assert_eq!(host.add_sandbox("agent").run_script(script), "Private\n");
+}
+
+#[test]
 fn an_archive_of_a_shared_leaf_without_git_has_no_token() {
     let Some(host) = Host::start_with(&["--no-git"]) else {
         return;
