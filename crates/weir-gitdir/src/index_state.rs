@@ -16,6 +16,7 @@ use crate::graph::CommitGraph;
 use crate::index::{Entry, Index};
 use crate::index_diff::IndexDiff;
 use crate::input::open_regular_file;
+use crate::races::find_undone_move;
 use crate::record::Record;
 use crate::reflog::Reflog;
 use crate::resets::{ResetFile, hash_file, list_reset_files, list_resets};
@@ -196,7 +197,16 @@ impl IndexState {
             .conflicted_paths
             .extend(state.conflicts.keys().cloned());
         let reflog = Reflog::read(files, record)?;
-        let resets = list_resets(&reflog, record, graph, &mut state.unrelated_rebases)?;
+        let mut resets = list_resets(&reflog, record, graph, &mut state.unrelated_rebases)?;
+        if let Some(tree) = base_tree {
+            resets.extend(find_undone_move(
+                files,
+                record,
+                graph,
+                &reflog,
+                (&diff, tree),
+            )?);
+        }
         state.reset_files = list_reset_files(files, record, graph, (&reflog, &resets), &diff)?;
         state.submodule_changes = list_submodule_changes(&diff, base_tree, record, graph)?;
         let removed_files = diff

@@ -1,16 +1,18 @@
 //! Which of weir's packs a git directory has.
 
 use std::collections::BTreeMap;
-use std::fs::{File, Permissions};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use gix_object::Kind;
 use serde::{Deserialize, Serialize};
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::files::Files;
+use crate::objects::hash_object;
 use crate::pack::{PACK_DIRECTORY, Pack};
+use crate::refs::encode_id_lines;
+use crate::replacements::encode_shallow_commit;
 use crate::shared::SharedState;
 
 /// An update that leaves more private packs than this has them pruned.
@@ -20,6 +22,7 @@ pub(crate) const MAX_PRIVATE_PACK_COUNT: usize = 15;
 pub const ALTERNATE_DIRECTORY: &str = "git-packs";
 /// Where a sandbox's `.git` has a read-only mount of that directory, so that a copy of the `.git` is whole.
 pub const LINK_MOUNT_DIRECTORY: &str = "weir-objects";
+const SHALLOW_FILE: &str = "shallow";
 const ALTERNATES_FILE: &str = "objects/info/alternates";
 
 /// Returns the directories with the packs of `files`. The last has the links.
@@ -68,14 +71,18 @@ pub(crate) fn create_pack_directories(files: &Files) -> io::Result<()> {
 }
 
 /// Makes `git clone` of a sandbox's tree copy the objects. It would otherwise borrow the alternate, whose packs weir
-/// deletes. git does so for any repository with a `shallow` file, and an empty one hides no commit.
+/// deletes. git does so for any repository with a `shallow` file.
 pub(crate) fn disable_local_clones(files: &Files) -> io::Result<()> {
     if files.alternate_path.is_none() {
         return Ok(());
     }
-    match File::create_new(files.join("shallow")) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-        result => result?.set_permissions(Permissions::from_mode(0o644)),
+    // A power loss can leave the file empty or zeros.
+    match files.read_file(SHALLOW_FILE)?.unwrap_or_default()[..] {
+        [] | [0, ..] => {
+            let id = hash_object(Kind::Commit, &encode_shallow_commit())?;
+            files.replace_without_sync(SHALLOW_FILE, &encode_id_lines([id]))
+        }
+        _ => Ok(()),
     }
 }
 

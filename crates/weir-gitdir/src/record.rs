@@ -13,6 +13,7 @@ use crate::commits::NearestTags;
 use crate::files::Files;
 use crate::pack_set::PackSet;
 use crate::plan::UnlandedFork;
+use crate::races::PreviousHead;
 use crate::refs::{BRANCH_PREFIX, GitHead};
 use crate::{IndexState, Position, RefVersion, TreePath};
 
@@ -36,6 +37,7 @@ pub(crate) struct Record {
     /// The working tree's position when git had `head`.
     pub position: Option<Position>,
     pub head: GitHead,
+    pub previous_head: Option<PreviousHead>,
     pub ref_version: RefVersion,
     /// Whether the last update could not fetch an ancestor.
     pub lacks_history: bool,

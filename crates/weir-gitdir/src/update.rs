@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::mem::take;
+use std::time::SystemTime;
 
 use gix_hash::ObjectId;
 use weir_format::path::is_within;
@@ -18,12 +19,15 @@ use crate::index_state::{MERGE_AUTOSTASH_FILE, SEQUENCE_DIRECTORIES};
 use crate::input::refund_after;
 use crate::links::KnownAncestry;
 use crate::prune::find_used_commits;
+use crate::races::PreviousHead;
 use crate::record::{CommitRecord, Record};
 use crate::reflog::read_last_reflog_entry;
 use crate::refs::{
     BRANCH_PREFIX, GitHead, MERGE_HEAD_FILE, Refs, encode_id_lines, is_valid_ref_name,
 };
-use crate::replacements::{REPLACEMENT_PREFIX, is_own_replacement, write_replacements};
+use crate::replacements::{
+    REPLACEMENT_PREFIX, is_own_replacement, write_replacements, write_shallow_commit,
+};
 use crate::tree::TreeBuilder;
 use crate::{MAIN_BRANCH, Result, Target, TreePath};
 
@@ -93,6 +97,10 @@ pub(crate) fn prepare_refs(
     files.update_optional_file(MERGE_HEAD_FILE, &merge_head)?;
     if has_moved {
         reset_command_state(files, record, target)?;
+        record.previous_head = old.head.commit.map(|commit| PreviousHead {
+            commit,
+            move_time: SystemTime::now(),
+        });
     }
     if has_moved && record.packs.needs_pruning() {
         // The replacements are no roots, since they link all commits. An amended commit does not reach its base.
@@ -235,6 +243,9 @@ impl LinkedHistory {
         let graph = CommitGraph::open(files, record);
         let landed_ids = &self.ancestry.landed_ids;
         self.replacements = write_replacements(&record.commits, landed_ids, &mut trees.objects)?;
+        if files.alternate_path.is_some() {
+            (self.replacements).extend([write_shallow_commit(&mut trees.objects)?]);
+        }
         // A graft ends when `git gc` has deleted its private commit.
         for &[id, graft_id] in record.grafts.iter().filter(|[id, _]| graph.contains(*id)) {
             self.written

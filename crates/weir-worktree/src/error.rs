@@ -74,7 +74,7 @@ pub enum Error {
     #[error("the commit would delete files outside the sparse checkout: {}", list_paths(.0))]
     AbsentOutsideSparseCheckout(Vec<Vec<u8>>),
     /// git moved `HEAD` without the files, or reverted more than one commit, so these paths lack earlier changes.
-    #[error("after a reset, rebase or revert in git, a commit would undo the changes of earlier commits to {}", list_paths(.0))]
+    #[error("after a reset, rebase, revert or failed commit in git, a commit would undo the changes of earlier commits to {}", list_paths(.0))]
     StaleAfterGitReset(Vec<Vec<u8>>),
     /// The manifest has these files, and git ignores them and no longer tracks them.
     #[error("git no longer tracks these ignored files, and a commit would keep them: {}", list_paths(.0))]

@@ -2,11 +2,17 @@
 
 **Found by** a tester (a model).
 
-**How it showed.** `git commit` fails with `cannot lock ref`, and `git status` then shows the checkout as undone in the index. A second `git commit` records that in a private commit. `weir commit` takes the files, and is not affected.
+**How it showed.** `git commit` fails with `cannot lock ref`, and `git status` then shows the checkout as undone in the index. A second `git commit` records that in a private commit. `weir commit` takes the files, but `git restore`, `git stash`, `git reset --hard` or `git clean` then reverts those too, and that could land.
 
 **Cause.** git reads the index, and later locks and writes it without reading it again. It does the same beside `git checkout`.
 
-**Open.** These options were worked out from the code, and none was built.
+**Fix, of the harm.** The racing `git commit` leaves a loose commit whose parent is the `HEAD` from before the move, and which no reflog names. If the index has a file as it was before the last move, weir looks for such a commit.
+It then treats the move like a `git reset --soft`: a commit that would undo its changes is refused until the files are restored, or named with `--allow`. A deliberate undo leaves no such commit, and stays an edit.
+
+**Cost.** The record keeps the previous `HEAD` and a time. In a tree where git has committed and has staged changes, reading the index compares the trees of the last move. The handoff has no new system call.
+
+**Open.** git's own commands still use the old index, as they do beside `git checkout`. A racing `git commit` that a hook stops leaves no commit, and one that spans two moves leaves it on another parent; neither is recognized.
+Only the last option below was tried, by hand.
 
 | Option | Why it does not close the race |
 |---|---|
@@ -15,7 +21,9 @@
 | The fsmonitor hook marks a running `git commit`, and a move waits for it | git reads the index before it starts the hook, and a tree without a daemon has none |
 | A `post-index-change` hook, which runs in the racing process | Hooks are the user's, and `core.hooksPath` replaces them |
 | A split index whose shared part each move deletes, so that git fails on the old one | libgit2 cannot read a split index |
+| Marking each index with an entry in its resolve-undo extension, which `git commit` keeps | git 2.47, a newer git and libgit2 reject a last entry without an object. One with an object is listed by `git ls-files --resolve-undo`. `git add`, `git restore` and `git stash` drop the extension |
 
-What is left to try: each fsmonitor token could carry a count of the tree's moves. The next weir command could then recognize an old index exactly, though git's own commands before it would still use that.
+What is left to try: each fsmonitor token could carry a count of the tree's moves. The next weir command could then repair an old index, though git's own commands before it would still use that.
 
-**Test,** expected to fail: `git_status_is_correct_after_a_git_commit_that_races_a_checkout` in `crates/weir/tests/e2e/git_directory/concurrent_commits.rs`.
+**Tests** in `crates/weir/tests/e2e/git_directory/concurrent_commits.rs`: `commit_refuses_the_files_that_git_has_reverted_from_the_index_of_a_racing_commit`, `commit_takes_the_edit_of_a_racing_git_commit_and_a_later_deliberate_undo`
+and, expected to fail, `git_status_is_correct_after_a_git_commit_that_races_a_checkout`.

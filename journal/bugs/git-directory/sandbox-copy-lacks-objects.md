@@ -7,7 +7,9 @@
 **Cause.** Such a `.git` reads the leaf's shared packs through an alternate, since a sandbox could write through a hard link of its own (I15). The alternate was in the unlisted `.weir`.
 A local `git clone` keeps an absolute path to each alternate of its source, and weir later deleted those packs.
 
-**Fix.** The alternate is a read-only mount inside `.git`, so a copy has it. An empty `shallow` file makes `git clone` fetch the objects instead of linking and borrowing them, and hides no commit.
+**Fix.** The alternate is a read-only mount inside `.git`, so a copy has it. A `shallow` file makes `git clone` fetch the objects instead of linking and borrowing them.
+
+That file was empty at first. `git gc` deletes one that names no reachable commit, so a clone before the next weir command borrowed the packs again. It now names an empty commit that is in no history, and that a replacement ref keeps reachable.
 
 | Option, none of the others built | Why not |
 |---|---|
@@ -17,9 +19,11 @@ A local `git clone` keeps an absolute path to each alternate of its source, and 
 | Links of another owner in `objects/pack` | A container's root can write them |
 | An overlay mount on `objects/pack` | git sets a pack's mtime, which copies it up, and changing a lower layer is undefined |
 | A directory or a socket named `shallow`, which git cannot open | `git fetch --depth` cannot replace the first, and libgit2 fails on the second |
+| Naming the root of the history in `shallow` | Other repositories refuse a push with a shallow commit |
+| Keeping the empty commit by a reflog, or by a future mtime | `git reflog expire --expire=now` or `git gc --prune=now` drops it |
 
-**Cost.** One more mount for each sandbox. `git rev-parse --is-shallow-repository` prints `true` there.
+**Cost.** One more mount for each sandbox. `git rev-parse --is-shallow-repository` prints `true` there, `git log --all` ends with the empty commit, and a stock remote refuses its ref in a `git push --mirror`.
 
-**Open.** `git gc` deletes the empty file, and the next weir command restores it. A clone in between borrows the packs. A tree that 0.6.0 added keeps its alternate in `.weir`, since its running sandbox might not get a new mount.
+**Open.** A tree that 0.6.0 added keeps its alternate in `.weir`, since its running sandbox might not get a new mount.
 
-**Tests:** `copies_and_clones_of_a_sandboxs_tree_stay_whole_after_its_removal` and, expected to fail, `clone_directly_after_git_gc_borrows_no_objects`, in `crates/weir/tests/e2e/identities/boundary.rs`.
+**Tests:** `copies_and_clones_of_a_sandboxs_tree_stay_whole_after_its_removal` and `clone_directly_after_git_gc_borrows_no_objects`, in `crates/weir/tests/e2e/identities/boundary.rs`.

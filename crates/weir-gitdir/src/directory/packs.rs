@@ -26,7 +26,7 @@ impl GitDirectory {
     ) -> Result<()> {
         if !std::mem::replace(&mut self.has_checked_packs, true) {
             self.delete_damaged_packs(false);
-            // `git gc` undoes this.
+            // `git fetch --unshallow` undoes this.
             if let Err(error) = disable_local_clones(&self.files) {
                 tracing::info!(%error, "cannot create .git/shallow");
             }

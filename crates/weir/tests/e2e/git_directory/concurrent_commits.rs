@@ -91,21 +91,16 @@ fn land_keeps_a_git_commit_that_ends_while_it_waits_for_the_hubs() {
     }
 }
 
-/// git reads the index before it locks it, and runs the fsmonitor hook in between.
-#[test]
-#[should_panic(expected = "git status must show only the edit")]
-fn git_status_is_correct_after_a_git_commit_that_races_a_checkout() {
-    let (cluster, alice) = start_project();
-    let bob = cluster.clone_agent("bob", &[]);
-    land_task(&alice, "first", &["other.txt"]);
-    bob.run_json(&["pull"]);
+/// Runs a `git commit` of an edit around `weir checkout main`. git reads the index before it locks it, and runs the
+/// fsmonitor hook in between.
+fn race_commit_with_checkout(bob: &Agent) {
     bob.write_file("library.txt", "private\n");
     bob.run_git("add library.txt");
     // The hook blocks for at most 60 s. Its failure makes git examine every file.
     let script = "touch .git/paused
         for _ in $(seq 600); do [ -e .git/resumed ] && break; sleep 0.1; done
         exit 1";
-    write_hook(&bob, "pause", script);
+    write_hook(bob, "pause", script);
     std::thread::scope(|scope| {
         let command_line = "-c core.fsmonitor=.git/hooks/pause commit --message private";
         let git = scope.spawn(|| bob.try_git(command_line));
@@ -117,6 +112,65 @@ fn git_status_is_correct_after_a_git_commit_that_races_a_checkout() {
         let stderr = git.join().unwrap().stderr;
         assert!(stderr.contains("cannot lock ref"), "{stderr}");
     });
+}
+
+#[test]
+fn commit_refuses_the_files_that_git_has_reverted_from_the_index_of_a_racing_commit() {
+    for commands in [
+        &["restore source", "clean --force"][..],
+        &["commit --message retry", "reset --hard", "clean --force"],
+        &["commit --message retry", "stash --include-untracked"],
+    ] {
+        let (cluster, alice) = start_project();
+        let bob = cluster.clone_agent("bob", &[]);
+        land_task(&alice, "first", &["other.txt", "source/main.txt"]);
+        bob.run_json(&["pull"]);
+        race_commit_with_checkout(&bob);
+        for command in commands {
+            bob.run_git(command);
+        }
+        for path in ["other.txt", "source/main.txt"] {
+            let outcome = bob.try_json(&["commit", "-m", "Task"]);
+            let error = outcome.expect_error(1, "invalid_state");
+            assert!(get_string(&error, "message").contains(path), "{error}");
+            bob.run_json(&["restore", "--from", "main", path]);
+        }
+        let result = bob.run_json(&["commit", "-m", "Task"]);
+        assert_eq!(result["changed_file_count"], 1);
+    }
+}
+
+#[test]
+fn commit_takes_the_edit_of_a_racing_git_commit_and_a_later_deliberate_undo() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "first", &["other.txt"]);
+    bob.run_json(&["pull"]);
+    race_commit_with_checkout(&bob);
+    bob.run_git("commit --message retry");
+    let result = bob.run_json(&["commit", "--push", "-m", "Task"]);
+    assert_eq!(result["changed_file_count"], 1);
+
+    alice.run_json(&["pull"]);
+    land_task(&alice, "second", &["second.txt"]);
+    bob.run_json(&["pull"]);
+    bob.write_file("library.txt", "stashed\n");
+    bob.run_git("stash");
+    bob.run_json(&["checkout", "main"]);
+    bob.run_git("rm second.txt");
+    bob.run_git("commit --message undo");
+    let result = bob.run_json(&["commit", "-m", "Undo"]);
+    assert_eq!(result["changed_file_count"], 1);
+}
+
+#[test]
+#[should_panic(expected = "git status must show only the edit")]
+fn git_status_is_correct_after_a_git_commit_that_races_a_checkout() {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "first", &["other.txt"]);
+    bob.run_json(&["pull"]);
+    race_commit_with_checkout(&bob);
     let status = bob.run_git("status --short");
     bob.run_git("reset");
     assert_eq!(bob.run_git("status --short"), "M library.txt");

@@ -243,16 +243,20 @@ fn copies_and_clones_of_a_sandboxs_tree_stay_whole_after_its_removal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a clone after git gc borrows the sandbox's packs")]
 fn clone_directly_after_git_gc_borrows_no_objects() {
-    let message = "known issue: a clone after git gc borrows the sandbox's packs";
-    let host = Host::start().expect(message);
-    let script = "git gc -q; git clone -q . .git/clone; cat .git/clone/.git/objects/info/alternates 2> /dev/null || true";
-    assert_eq!(
-        host.add_sandbox("agent").run_script(script),
-        "",
-        "{message}"
-    );
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    let script = "git reflog expire --expire=now --all; git gc -q --prune=now; git fsck --strict
+        git clone -q . .git/clone; cd .git/clone; test ! -e .git/objects/info/alternates
+        git rev-parse --is-shallow-repository; git fsck --strict; git show HEAD:README
+        cd ../..; rm -rf .git/clone; git init -q --bare .git/remote; git push -q .git/remote HEAD:refs/heads/task
+        rm -rf .git/remote";
+    for content in ["one", "two"] {
+        assert_eq!(sandbox.run_script(script), format!("false\n{content}\n"));
+        sandbox.run_script(&format!(
+            "echo two > README; touch {content}; weir commit -m Next"
+        ));
+    }
 }
 
 #[test]
