@@ -39,8 +39,8 @@ pub use self::import::{
 };
 pub use self::lfs::{LfsStore, Pointer as LfsPointer};
 pub use self::mirror::{
-    FetchRequest, ImportedPush, Mirror, PushOrder, PushRequest, PushedObjects, RefChange,
-    RefOutcome, RefUpdate, Service,
+    Advertisement, FetchRequest, ImportedPush, Mirror, PushOrder, PushRequest, PushedObjects,
+    RefChange, RefOutcome, RefUpdate, Service,
 };
 pub use self::tags::write_tag_objects;
 pub use self::warning::{Warning, WarningKind};

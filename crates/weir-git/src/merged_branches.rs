@@ -1,5 +1,5 @@
 //! Branches from git that a landing has closed although no request named them, as leaders do until the cluster is
-//! finalized at 0.7.0. The next import or git push of such a branch reopens it.
+//! finalized at 0.7.0. Until then `weir land` is not told from `git push origin NAME:main` either. The next import or git push of such a branch reopens it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,6 +7,7 @@ use weir_format::Id;
 use weir_history::MAX_COMPARED_CLOSED_HEAD_COUNT;
 
 use crate::commit::is_from_git;
+use crate::import::may_be_git_push;
 use crate::{Bridge, Result, TimeQuery};
 
 impl Bridge<'_> {
@@ -24,8 +25,8 @@ impl Bridge<'_> {
         self.select_merge_closings(closed_ids)
     }
 
-    /// Returns those of the closed `heads` that close a commit from git because a landing's source descends from it. The
-    /// repository must be whole.
+    /// Returns those of the closed `heads` that close a commit from git because a landing's source descends from it, or
+    /// because git may have pushed it to the landing's branch. The repository must be whole.
     pub(crate) fn select_merge_closings(
         &self,
         heads: impl IntoIterator<Item = Id>,
@@ -57,6 +58,7 @@ impl Bridge<'_> {
                         .last()
                         .copied()
                         .zip(header.get_landing_number())
+                    && !may_be_git_push(header, &self.history.read_manifest(key.0)?.header().branch)
                 {
                     closing_ids.remove(&key);
                 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use weir_format::limits::MAX_TIME_MICROSECONDS;
 use weir_format::{Id, LandingNumber, Manifest, ManifestHeader};
 use weir_history::{DELETED_REF_VALUE, RecordSink, Tree};
 use weir_protocol::BranchRecord;
@@ -131,7 +132,7 @@ impl RefManifestWriter<'_> {
                     &tree,
                     branch,
                     RefAction::Delete(number),
-                    heads[0].time_microseconds + 1,
+                    MAX_TIME_MICROSECONDS.min(heads[0].time_microseconds + 1),
                 )
             })
             .collect::<Result<Vec<_>>>()?;
@@ -215,7 +216,10 @@ impl RefManifestWriter<'_> {
             }
             let manifest = self.bridge.history.read_manifest(head.id)?;
             let value = manifest.header().extensions.get(REF_EXTENSION);
-            if value.is_some_and(|value| value == DELETED_REF_VALUE) {
+            // No time follows the maximum, to which an import reduces any later one.
+            if value.is_some_and(|value| value == DELETED_REF_VALUE)
+                && head.time_microseconds < MAX_TIME_MICROSECONDS
+            {
                 return Ok(Some(head.time_microseconds));
             }
         }

@@ -15,6 +15,7 @@ use crate::heads::is_abandoned;
 use crate::job::JobContext;
 use crate::mainline::{MainlineIndex, Relation};
 use crate::prepared::{PreparedMerge, SourceTree, list_explained_paths};
+use crate::tip::is_from_git;
 use crate::view::{MeteredView, ProposalView};
 
 /// Who asked for a task.
@@ -198,6 +199,13 @@ impl Landing {
         let message = match &self.message {
             Some(message) => message.clone(),
             None if source_branch == branch => format!("Merge {:.12} into {branch}", self.source),
+            // The next import or git push reopens a branch from git whose landing has the plain message.
+            None if run.is_finalized_at_0_7
+                && self.kind == LandingKind::Explicit
+                && is_from_git(source.header()) =>
+            {
+                format!("Merge {source_branch} into {branch}\n\nLanded-By: weir land")
+            }
             None => format!("Merge {source_branch} into {branch}"),
         };
         let mut header = ManifestHeader {

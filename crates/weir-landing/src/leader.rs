@@ -38,6 +38,7 @@ pub struct Leader {
     /// Indexed by [`Ledger`].
     ledger_queues: [LedgerQueue; Ledger::ALL.len()],
     next_tick_time: Duration,
+    first_poll_time: Option<Duration>,
 }
 
 impl Leader {
@@ -69,6 +70,7 @@ impl Leader {
             queues: BTreeMap::new(),
             active_branches: BTreeSet::new(),
             next_tick_time: Duration::ZERO,
+            first_poll_time: None,
         };
         for branch in adopting_branches {
             leader.begin_adoption(branch);
@@ -197,7 +199,8 @@ impl Leader {
         if now >= self.next_tick_time && self.list_searches().iter().any(PassedTipSearch::is_due) {
             self.ledger_queues[Ledger::Checks as usize].request_search();
         }
-        let mut result = self.advance_ledgers(ledgers, host);
+        let leadership_duration = now.saturating_sub(*self.first_poll_time.get_or_insert(now));
+        let mut result = self.advance_ledgers(ledgers, leadership_duration, host);
         let unrecorded_number =
             self.ledger_queues[Ledger::Checks as usize].get_first_unrecorded_number();
         self.active_branches.retain(|branch| {
@@ -241,6 +244,7 @@ impl Leader {
     fn advance_ledgers(
         &mut self,
         heads: LedgerHeads,
+        leadership_duration: Duration,
         host: &mut dyn Host,
     ) -> Result<(), StoreError> {
         for ledger in Ledger::ALL {
@@ -262,6 +266,7 @@ impl Leader {
                     heads,
                     protected,
                     searches,
+                    leadership_duration,
                     host,
                 );
             }

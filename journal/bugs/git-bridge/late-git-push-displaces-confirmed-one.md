@@ -17,7 +17,7 @@ The request needs finalization at 0.7.0; until then pushes go without it.
 | Rank by the lock's head in the git server | Agents and exports would still see the other commit |
 | A pointer with the server's time for every push | Every head becomes a pointer, and a commit from a fast clock still wins |
 
-**What remains.** If the late commit arrives, and its push is repeated, between the next owner's check and its write, both pushes succeed. This is by reading.
+A repeat between the next owner's check and its write was [a further bug](repeated-late-push-also-succeeds.md).
 
 **Cost.** A push to an unprotected branch commits three ledger pages instead of two. The added latency was not measured.
 

@@ -8,14 +8,23 @@ use weir_history::{History, HistoryError};
 use crate::commit::is_from_git;
 use crate::{Result, skip_ref_manifests};
 
-/// Ends the message of a landing whose source git has pushed to the landing's branch, although it is on another.
+/// Ends the message of a landing whose source git has pushed to the landing's branch.
 const GIT_PUSH_TRAILER: &str = "\n\nLanded-By: git push";
 
-/// Returns the message for the landing of a git push to `branch`, or `None` for the default one. An import learns only from
-/// this message that git's `branch` had a commit which is on `source_branch`.
-pub fn build_push_landing_message(source_branch: &str, branch: &str) -> Option<String> {
-    (source_branch != branch)
-        .then(|| format!("Merge {source_branch} into {branch}{GIT_PUSH_TRAILER}"))
+/// Returns the message for the landing of a git push of `source` to `branch`. An import learns only from this message that
+/// git's `branch` had a commit which is on `source_branch`, and that nothing has compared it with the previous one.
+pub fn build_push_landing_message(source: Id, source_branch: &str, branch: &str) -> String {
+    match source_branch == branch {
+        true => format!("Merge {source:.12} into {branch}{GIT_PUSH_TRAILER}"),
+        false => format!("Merge {source_branch} into {branch}{GIT_PUSH_TRAILER}"),
+    }
+}
+
+/// Whether a git push may have asked for the landing with `header`, whose source is on `source_branch`. That of 0.6.0 has
+/// the default message, which a leader changes for `weir land` once the cluster is finalized at 0.7.0.
+pub(crate) fn may_be_git_push(header: &ManifestHeader, source_branch: &str) -> bool {
+    header.message.ends_with(GIT_PUSH_TRAILER)
+        || header.message == format!("Merge {source_branch} into {}", header.branch)
 }
 
 /// Returns the manifest that git had on the branch of the manifest `id` with `header`, if that manifest shows one.
@@ -28,9 +37,38 @@ fn find_git_tip(id: Id, header: &ManifestHeader) -> Option<Id> {
     header.parents.last().copied().filter(|_| is_git_push)
 }
 
-/// Returns the git commit that came last to `branch`, whose tip is `tip`, from a git branch of that name. It may have landed
-/// as an ancestor of a resolution or of a task. Commits of one landing rank by generation.
-pub(super) fn find_last_import(history: &History, branch: &str, tip: Id) -> Result<Option<Id>> {
+/// Returns the commits that git's `branch`, whose tip in weir is `tip`, must still have: the last one, and each that a git
+/// push has dropped since the last import. A forced push lands as a merge, which keeps them.
+pub(super) fn list_last_imports(history: &History, branch: &str, tip: Id) -> Result<Vec<Id>> {
+    let (mut ids, mut next_tip) = (Vec::new(), Some(tip));
+    while let Some(tip) = next_tip
+        && let Some([id, git_tip]) = find_last_import(history, branch, tip)?
+    {
+        let is_contained = |id| -> Result<bool> {
+            Ok(!ids.is_empty()
+                && (ids.contains(&id)
+                    || !history
+                        .find_independent_heads(&[&ids[..], &[id]].concat())?
+                        .contains(&id)))
+        };
+        if is_contained(id)? {
+            break;
+        }
+        let commit = skip_ref_manifests(history, git_tip)?;
+        if !is_contained(commit)? {
+            ids.push(commit);
+        }
+        next_tip = match history.read_manifest(id)?.header().parents[..] {
+            [previous_tip, _] if id != git_tip => Some(previous_tip),
+            _ => None,
+        };
+    }
+    Ok(ids)
+}
+
+/// Returns the last manifest on `branch`, whose tip is `tip`, for which [`find_git_tip`] has a result, and that result. It
+/// may have landed as an ancestor of a resolution or of a task. Commits of one landing rank by generation.
+fn find_last_import(history: &History, branch: &str, tip: Id) -> Result<Option<[Id; 2]>> {
     let get_key = |id| -> Result<(u64, Id)> {
         let node = history.repository().get_graph_node(id)?;
         Ok((node.ok_or(HistoryError::NotVisible(id))?.generation, id))
@@ -39,7 +77,7 @@ pub(super) fn find_last_import(history: &History, branch: &str, tip: Id) -> Resu
     // parents in this walk, so a depth is final once its commit is visited.
     let mut depths = BTreeMap::from([(get_key(tip)?, 0_u64)]);
     let mut mainline_id = Some(tip);
-    let mut last_import: Option<(u64, Id)> = None;
+    let mut last_import: Option<(u64, [Id; 2])> = None;
     while let Some(((_, id), depth)) = depths.pop_last() {
         let manifest = history.read_manifest(id)?;
         let header = manifest.header();
@@ -47,7 +85,7 @@ pub(super) fn find_last_import(history: &History, branch: &str, tip: Id) -> Resu
             && let Some(git_tip) = find_git_tip(id, header)
             && last_import.is_none_or(|(last_depth, _)| depth < last_depth)
         {
-            last_import = Some((depth, git_tip));
+            last_import = Some((depth, [id, git_tip]));
         }
         let is_on_mainline = mainline_id == Some(id);
         if is_on_mainline {
@@ -64,7 +102,5 @@ pub(super) fn find_last_import(history: &History, branch: &str, tip: Id) -> Resu
             break;
         }
     }
-    last_import
-        .map(|(_, id)| skip_ref_manifests(history, id))
-        .transpose()
+    Ok(last_import.map(|(_, ids)| ids))
 }

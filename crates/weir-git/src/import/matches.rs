@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::{Id, Kind, Manifest};
 use weir_history::History;
 
-use super::last_import::find_last_import;
+use super::last_import::list_last_imports;
 use super::manifests::build_time_query;
 use super::{Commit, ImportOptions};
 use crate::commit::CommitText;
@@ -80,9 +80,10 @@ pub fn match_import(
     for record in catalog.list_branch_records()? {
         if query.branches.contains(&record.branch)
             && let Some(tip) = record.get_tip()
-            && let Some(id) = find_last_import(history, &record.branch, tip)?
+            && let ids = list_last_imports(history, &record.branch, tip)?
+            && !ids.is_empty()
         {
-            matches.last_imports.insert(record.branch, vec![id]);
+            matches.last_imports.insert(record.branch, ids);
         }
     }
     let bridge = Bridge {

@@ -22,6 +22,7 @@ use weir_history::{RecordSink, Tree, check_header_credentials};
 use weir_protocol::Tag;
 
 pub use self::last_import::build_push_landing_message;
+pub(crate) use self::last_import::may_be_git_push;
 pub use self::matches::{ImportMatcher, ImportMatches, ImportQuery, match_import};
 use self::parser::{Parser, StreamSource};
 use crate::commit::CommitText;

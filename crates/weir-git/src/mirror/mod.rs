@@ -74,6 +74,14 @@ pub struct Mirror {
     object_format: Option<ObjectFormat>,
 }
 
+/// The result of [`Mirror::advertise`].
+pub struct Advertisement {
+    /// The answer.
+    pub body: Vec<u8>,
+    /// The heads of the unprotected branches that a push is shown.
+    pub heads: Vec<Id>,
+}
+
 struct MirrorState {
     refs: MirrorRefs,
     named_refs: NamedRefs,
@@ -162,17 +170,26 @@ impl Mirror {
         bridge: &Bridge<'_>,
         service: Service,
         hidden_heads: &[Id],
-    ) -> Result<Vec<u8>> {
+    ) -> Result<Advertisement> {
         let needs_update = service != Service::UploadPackVersion2 || self.is_empty();
         let mut state = needs_update.then(|| self.state.lock());
         let (mut arguments, mut null_names) = (Vec::new(), BTreeSet::new());
+        let mut shown_heads = Vec::new();
         if let Some(state) = &mut state {
-            let mut heads = self.update_refs(bridge, state, &[BRANCH_PREFIX.to_owned()])?;
+            // A fetch would prune a branch that is omitted, but a push needs only the branches that it names.
+            let failed_names = (service == Service::ReceivePack).then_some(&mut null_names);
+            let prefixes = [BRANCH_PREFIX.to_owned()];
+            let mut heads = self.update_exportable_refs(bridge, state, &prefixes, failed_names)?;
             if service == Service::ReceivePack {
                 // git would send nothing for a branch that only a push of the same commit can reopen.
-                null_names = state.named_refs.list_merged_names(bridge, &heads)?;
+                null_names.extend(state.named_refs.list_merged_names(bridge, &heads)?);
                 null_names.extend(state.refs.protected_names.iter().cloned());
-                heads.retain(|_, head| hidden_heads.contains(head));
+                let shown = heads.extract_if(.., |_, head| !hidden_heads.contains(head));
+                shown_heads.extend(
+                    shown
+                        .filter(|(name, _)| !null_names.contains(name))
+                        .map(|(_, head)| head),
+                );
                 for name in null_names.iter().chain(heads.keys()) {
                     arguments.extend(["-c".to_owned(), format!("receive.hideRefs={name}")]);
                 }
@@ -194,7 +211,10 @@ impl Mirror {
         if service == Service::ReceivePack {
             output = protocol::append_null_refs(&output, &null_names)?;
         }
-        Ok([service.encode_preamble(), output].concat())
+        Ok(Advertisement {
+            body: [service.encode_preamble(), output].concat(),
+            heads: shown_heads,
+        })
     }
 
     /// Exports the refs that the `ls-refs` command in `body` asks for, and returns the answer.
@@ -289,6 +309,17 @@ impl Mirror {
         state: &mut MirrorState,
         prefixes: &[String],
     ) -> Result<BTreeMap<String, Id>> {
+        self.update_exportable_refs(bridge, state, prefixes, None)
+    }
+
+    /// As [`Self::update_refs`]. With `failed_names`, an unprotected branch whose export fails is added to those, and omitted.
+    fn update_exportable_refs(
+        &self,
+        bridge: &Bridge<'_>,
+        state: &mut MirrorState,
+        prefixes: &[String],
+        failed_names: Option<&mut BTreeSet<String>>,
+    ) -> Result<BTreeMap<String, Id>> {
         let mut selection = Selection::build(bridge, prefixes, &mut state.named_refs)?;
         self.update_tags(bridge, state, &selection.protected_names)
             .map_err(mark_retryable)?;
@@ -296,21 +327,35 @@ impl Mirror {
             !(name.strip_prefix(BRANCH_PREFIX))
                 .is_some_and(|branch| state.tags.replaces_head(branch, *head))
         });
-        let mut ids = Vec::new();
-        for &head in selection.heads.values() {
-            let is_exported = self.id_map.find_commit(head)?.is_some();
-            ids.push(if is_exported {
-                head
-            } else {
-                skip_ref_manifests(bridge.history, head)?
-            });
+        let mut ids = BTreeMap::new();
+        for (name, &head) in &selection.heads {
+            let id = match self.id_map.find_commit(head)? {
+                Some(_) => head,
+                None => skip_ref_manifests(bridge.history, head)?,
+            };
+            ids.insert(name.clone(), id);
         }
-        let git_ids = self.export_commits(bridge, &ids)?;
-        let targets = selection
-            .heads
-            .keys()
-            .cloned()
-            .zip(ids.iter().map(|id| git_ids[id].clone()));
+        let export = |ids: &BTreeMap<String, Id>| {
+            self.export_commits(bridge, &Vec::from_iter(ids.values().copied()))
+        };
+        let git_ids = match (export(&ids), failed_names) {
+            (Err(_), Some(failed_names)) => {
+                for (name, &id) in &ids {
+                    if !selection.protected_names.contains(name)
+                        && self.export_commits(bridge, &[id]).is_err()
+                    {
+                        failed_names.insert(name.clone());
+                    }
+                }
+                ids.retain(|name, _| !failed_names.contains(name));
+                (selection.heads).retain(|name, _| !failed_names.contains(name));
+                export(&ids)?
+            }
+            (result, _) => result?,
+        };
+        let targets = ids
+            .into_iter()
+            .map(|(name, id)| (name, git_ids[&id].clone()));
         state
             .refs
             .update(

@@ -210,10 +210,12 @@ impl PushImporter<'_> {
             check_new_ref_credentials(accepted.clone(), &prepared)?;
         }
         let mut heads = self.write_manifests(accepted, &prepared)?;
+        let commit_ids = Vec::from_iter(prepared.commits.refs.values().flatten().copied());
+        let git_ids = self.mirror.export_commits(self.bridge, &commit_ids)?;
         let mut changes = Vec::new();
         for ((update, current), outcome) in updates.iter().zip(&current_refs).zip(outcomes) {
             changes.push(match outcome {
-                Ok(()) => self.finish_update(update, current, &prepared, &mut heads)?,
+                Ok(()) => self.finish_update(update, current, &prepared, &git_ids, &mut heads)?,
                 Err(reason) => {
                     self.reopen_merged_branch(update, current, &mut heads)?;
                     RefChange::Refused(reason)
@@ -432,23 +434,24 @@ impl PushImporter<'_> {
         Ok(names.iter().map(read_ref).collect())
     }
 
-    /// Returns what remains of the stored `update`, once an export has confirmed its commit's id.
+    /// Returns what remains of the stored `update`, if the exported `git_ids` confirm its commit's id.
     fn finish_update(
         &self,
         update: &RefUpdate,
         current: &CurrentRef,
         prepared: &PreparedCommits,
+        git_ids: &HashMap<Id, String>,
         heads: &mut BTreeMap<String, Id>,
     ) -> Result<RefChange> {
-        if update.new_id.is_none() {
+        let Some(new_id) = &update.new_id else {
             return Ok(RefChange::Finished);
-        }
+        };
         let Some(id) = prepared.commits.refs.get(&update.name).copied().flatten() else {
             return Ok(RefChange::Refused("it names no commit".to_owned()));
         };
         let branch = update.name.strip_prefix(BRANCH_PREFIX);
-        let git_ids = self.mirror.export_commits(self.bridge, &[id])?;
-        if git_ids[&id] != self.peel_to_commit(&update.name)? {
+        // Only an annotated tag has another id than its commit.
+        if git_ids[&id] != *new_id && git_ids[&id] != self.peel_to_commit(&update.name)? {
             if let Some(branch) = branch
                 && let Some(head) = heads.get_mut(branch)
             {

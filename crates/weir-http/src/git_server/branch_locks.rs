@@ -35,13 +35,29 @@ impl<'a> BranchLocks<'a> {
         session: &'a HubSession<'a>,
         branches: BTreeSet<String>,
     ) -> ApiResult<(Self, Vec<Id>)> {
+        Self::acquire_within(session, branches, ACQUIRE_TIMEOUT)
+    }
+
+    /// As [`Self::acquire`], but fails at once if another owner has the lock of `branch`.
+    pub(super) fn try_acquire(
+        session: &'a HubSession<'a>,
+        branch: String,
+    ) -> ApiResult<(Self, Vec<Id>)> {
+        Self::acquire_within(session, BTreeSet::from([branch]), Duration::ZERO)
+    }
+
+    fn acquire_within(
+        session: &'a HubSession<'a>,
+        branches: BTreeSet<String>,
+        timeout: Duration,
+    ) -> ApiResult<(Self, Vec<Id>)> {
         let locks = Self {
             session,
             owner: rand::random_range(1..=u64::MAX),
             branches: Vec::from_iter(branches),
             renewal_time: Instant::now().into(),
         };
-        let deadline = Instant::now() + ACQUIRE_TIMEOUT;
+        let deadline = Instant::now() + timeout;
         let mut heads = Vec::new();
         for branches in locks.branches.chunks(MAX_LOCK_BRANCH_COUNT) {
             let mut delay = MIN_RETRY_DELAY;

@@ -1,5 +1,6 @@
 //! The HTTPS server of `git serve`. docs/reference/git-server.md describes it.
 
+mod advertisement;
 mod bodies;
 mod branch_locks;
 mod hub_session;
@@ -41,6 +42,8 @@ pub trait ServedLeaf: Send + Sync {
     fn pull(&self) -> ApiResult<()>;
     /// Waits briefly until two hubs hold all that it has written itself.
     fn wait_until_acknowledged(&self) -> ApiResult<()>;
+    /// Returns those of the heads `ids` that a push may have written without recording them in its lock.
+    fn select_unrecorded_heads(&self, ids: &[Id]) -> ApiResult<Vec<Id>>;
     /// Waits until it shows the manifests `ids`.
     fn wait_until_visible(&self, ids: &[Id]) -> ApiResult<()>;
 }

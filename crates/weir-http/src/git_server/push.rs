@@ -165,7 +165,11 @@ fn land_commit(
         let request = LandingRequest {
             source,
             branch: branch.to_owned(),
-            message: build_push_landing_message(&manifest.header().branch, branch),
+            message: Some(build_push_landing_message(
+                source,
+                &manifest.header().branch,
+                branch,
+            )),
             limits: Default::default(),
             requested_by: None,
             kind: LandingKind::Implied,

@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use weir_git::{FetchRequest, Service};
 use weir_lib::{ApiError, ApiResult, ErrorCode};
 
+use super::advertisement::advertise_to_push;
 use super::bodies::{decompress_request, read_body, spool_body, stream_output};
 use super::push::receive_push;
 use super::{GitServer, lfs};
@@ -55,15 +56,9 @@ async fn answer_request(server: &Arc<GitServer>, request: Request) -> ApiResult<
                 _ => server.pull_leaf()?,
             };
             if service != Service::ReceivePack {
-                return Ok(server.mirror.advertise(&bridge, service, &[])?);
+                return Ok(server.mirror.advertise(&bridge, service, &[])?.body);
             }
-            // git reports success, and sends nothing, for a ref that already has its commit. So it is shown no head
-            // that the hubs have lost, as in a restore, or have not acknowledged yet.
-            let heads = server.mirror.list_advertised_heads(&bridge)?;
-            let lost_ids = server.open_session(token)?.find_lost_manifests(&heads)?;
-            let advertisement = server.mirror.advertise(&bridge, service, &lost_ids)?;
-            server.confirm_local_writes()?;
-            Ok(advertisement)
+            advertise_to_push(server, &server.open_session(token)?, &bridge)
         };
         (
             "advertisement",

@@ -7,7 +7,7 @@ use weir_protocol::{LOCK_LEASE_SECONDS, LockAction};
 /// An upper bound of the size of a lock's entry.
 pub(super) const MAX_LOCK_ENTRY_BYTES: usize = 128;
 /// A head that the leader still lacks this long after its release (P5) was lost in a restore.
-const REPLICATION_SECONDS: u64 = 60;
+pub(super) const REPLICATION_SECONDS: u64 = 60;
 /// An entry ends with these bytes of `reserved_time` and `expired_time` if it has either. An id is twice as long.
 const TIMES_BYTES: usize = 16;
 /// Encodes an absent time, and precedes that of every manifest.
@@ -80,6 +80,11 @@ impl BranchLock {
     /// Returns whether `head` may still be on its way to the leader.
     pub(super) fn is_head_recent(&self, unix_time: u64) -> bool {
         unix_time.abs_diff(self.head_time) <= REPLICATION_SECONDS
+    }
+
+    /// Returns whether an owner that has not released the lock may have written the head `id`, whose time is `time`.
+    pub(super) fn is_head_unrecorded(&self, id: Id, time: i64) -> bool {
+        self.head != Some(id) && Some(time) <= self.reserved_time.max(self.expired_time)
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {

@@ -16,6 +16,7 @@ use weir_protocol::{CheckResult, Tag};
 use weir_store::{Store, StoreError};
 
 pub(crate) use self::inclusion::Inclusion;
+use self::lock::BranchLock;
 pub use self::page::LedgerTask;
 pub(crate) use self::page::PageOutput;
 pub(crate) use self::passed_tip::PassedTipSearch;
@@ -83,6 +84,20 @@ impl LedgerHeads {
             .entries()
             .map(read_entry)
             .collect()
+    }
+
+    /// Returns whether a git push may have written the open head `id` without recording it in the lock of its branch. The
+    /// next owner of that lock does not wait for such a head.
+    pub fn is_head_unrecorded(&self, store: &Store, id: Id) -> Result<bool, StoreError> {
+        let (Some(ledger), Some(info)) = (self.checks, store.get_manifest_info(id)?) else {
+            return Ok(false);
+        };
+        let key = BranchLock::compute_key(&info.branch);
+        let Some(value) = store.find_last_ledger_value(ledger, &key)? else {
+            return Ok(false);
+        };
+        let lock = BranchLock::decode(&value)?;
+        Ok(lock.is_head_unrecorded(id, info.time_microseconds) && store.is_head(id)?)
     }
 
     /// Returns whether the cancellation of the commit `id` has committed.

@@ -3,6 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use weir_format::limits::MAX_CHECK_RESULT_COUNT;
@@ -15,7 +16,7 @@ use weir_protocol::{
 use weir_store::{HeadQuery, Store, StoreError, VerifiedRecords};
 
 use super::cancellation::{self, MAX_CANCELLATION_BYTES, list_cancelled_commits};
-use super::lock::{BranchLock, MAX_LOCK_ENTRY_BYTES};
+use super::lock::{BranchLock, MAX_LOCK_ENTRY_BYTES, REPLICATION_SECONDS};
 use super::tag_names::{TagNames, has_prefix_conflict};
 use super::{Inclusion, LedgerHeads, PassedTipSearch, select_latest_results};
 use crate::error::make_storage_error;
@@ -100,6 +101,8 @@ pub(super) struct PageBuilder {
     protected_branches: BTreeSet<String>,
     tag_names: Arc<Mutex<TagNames>>,
     unix_time: u64,
+    /// Whether an earlier leader, whose clock may differ, can have recorded a head that is still on its way.
+    is_new_leader: bool,
     entries: Vec<(Vec<u8>, Vec<u8>)>,
     /// The targets of the tags in `entries`.
     new_targets: BTreeMap<String, Id>,
@@ -117,6 +120,7 @@ impl PageBuilder {
         protected_branches: BTreeSet<String>,
         tag_names: Arc<Mutex<TagNames>>,
         unix_time: u64,
+        leadership_duration: Duration,
     ) -> Self {
         Self {
             store,
@@ -124,6 +128,7 @@ impl PageBuilder {
             protected_branches,
             tag_names,
             unix_time,
+            is_new_leader: leadership_duration.as_secs() <= REPLICATION_SECONDS,
             entries: Vec::new(),
             new_targets: BTreeMap::new(),
             new_names: BTreeSet::new(),
@@ -277,7 +282,8 @@ impl PageBuilder {
             };
             if request.action == LockAction::Acquire
                 && let Some(head) = lock.head
-                && (lock.is_head_recent(self.unix_time)
+                && (self.is_new_leader
+                    || lock.is_head_recent(self.unix_time)
                     || self.store.get_manifest_info(head)?.is_some())
             {
                 heads.push(head);

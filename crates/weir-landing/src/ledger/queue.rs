@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use weir_format::limits::MAX_TAG_REQUEST_BYTES;
@@ -119,6 +120,7 @@ impl LedgerQueue {
         heads: LedgerHeads,
         protected_branches: BTreeSet<String>,
         searches: Vec<PassedTipSearch>,
+        leadership_duration: Duration,
         host: &mut dyn Host,
     ) {
         assert!(self.can_start_job());
@@ -144,6 +146,7 @@ impl LedgerQueue {
             protected_branches,
             self.tag_names.clone(),
             host.get_unix_time(),
+            leadership_duration,
         );
         self.page_inclusion_count = self.inclusions.len().min(MAX_PAGE_INCLUSION_COUNT);
         for inclusion in self.inclusions.range(..self.page_inclusion_count) {

@@ -188,6 +188,25 @@ fn a_branch_lock_has_one_owner_across_leaders_and_passes_on_the_last_head() {
 }
 
 #[test]
+fn new_leader_with_a_skewed_clock_passes_on_a_head_that_it_lacks() {
+    use LockAction::{Acquire, Release};
+    let (mut fixture, _) = Fixture::with_root(&[("a", "a")]);
+    let head = Id([1; 32]);
+    run_lock_task(&mut fixture, 1, Acquire, None);
+    run_lock_task(&mut fixture, 1, Release, Some(head));
+    fixture.elect_leader();
+    fixture.host.clock_offset_seconds = 3600;
+    let outcome = run_lock_task(&mut fixture, 2, Acquire, None);
+    assert_eq!(outcome, LockOutcome::Applied(vec![head]));
+
+    // A head that is still absent after the replication bound was lost in a restore.
+    run_lock_task(&mut fixture, 2, Release, None);
+    fixture.now += std::time::Duration::from_secs(61);
+    let outcome = run_lock_task(&mut fixture, 3, Acquire, None);
+    assert_eq!(outcome, LockOutcome::Applied(vec![]));
+}
+
+#[test]
 fn one_of_a_concurrent_tag_and_protection_of_one_name_succeeds() {
     for is_tag_first in [false, true] {
         for step_count in 0..4 {

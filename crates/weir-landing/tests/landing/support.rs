@@ -32,6 +32,7 @@ pub struct TestHost {
     pub is_disk_full: bool,
     pub are_tokens_revoked: bool,
     pub is_finalized: bool,
+    pub clock_offset_seconds: u64,
     last_index: u64,
 }
 
@@ -49,7 +50,7 @@ impl Host for TestHost {
     }
 
     fn get_unix_time(&self) -> u64 {
-        UNIX_TIME
+        UNIX_TIME + self.clock_offset_seconds
     }
 
     fn count_revocations(&mut self, name: &str) -> u64 {
@@ -175,6 +176,7 @@ impl Fixture {
                 answers: BTreeMap::new(),
                 warnings: Vec::new(),
                 is_disk_full: false,
+                clock_offset_seconds: 0,
                 are_tokens_revoked: false,
                 is_finalized: false,
                 last_index: 0,

@@ -6,11 +6,11 @@ use std::io::{Read, Write};
 
 use serde::{Deserialize, Serialize};
 use weir_format::limits::MAX_MANIFEST_BYTES;
-use weir_format::{FormatError, Id, Reference, parse_records};
+use weir_format::{FormatError, Id, Ledger, Reference, parse_records};
 use weir_git::{Catalog, ImportQuery, TimeQuery};
 use weir_history::{GraphNode, RecordSink, Repository};
 use weir_store::Head;
-use weir_sync::HubAddress;
+use weir_sync::{HubAddress, LedgerHeads, read_ledger_head};
 
 use super::branch::refresh_tips;
 use super::imported_tags::{encode_tags, queue_tags};
@@ -51,6 +51,8 @@ pub enum StoreRequest {
         /// The most heads.
         limit: usize,
     },
+    /// Answers those of these heads that a git push may have written without recording them in its lock.
+    SelectUnrecordedHeads(Vec<Id>),
     /// Answers the manifest of each git commit, if it was imported.
     FindImported(Vec<String>),
     /// Answers the git commits that were imported without a parent.
@@ -166,6 +168,17 @@ impl Operation for StoreRequest {
             Self::ListOpenHeads { ref prefix, limit } => {
                 let heads = store.list_open_heads_by_prefix(prefix, limit)?;
                 result.heads = heads.into_iter().map(SerializedHead).collect();
+            }
+            Self::SelectUnrecordedHeads(ref ids) => {
+                let ledgers = LedgerHeads {
+                    tags: None,
+                    checks: read_ledger_head(store, Ledger::Checks)?,
+                };
+                for &id in ids {
+                    result
+                        .ids
+                        .extend(ledgers.is_head_unrecorded(store, id)?.then_some(id));
+                }
             }
             Self::FindImported(ref git_ids) => {
                 result.imported_ids = catalog.find_imported(git_ids)?

@@ -287,6 +287,10 @@ impl ServedLeaf for DaemonLeaf {
             .map(drop)
     }
 
+    fn select_unrecorded_heads(&self, ids: &[Id]) -> ApiResult<Vec<Id>> {
+        self.store.select_unrecorded_heads(ids)
+    }
+
     fn wait_until_visible(&self, ids: &[Id]) -> ApiResult<()> {
         let mut daemon = self.connect_to_daemon(None);
         for id in ids {

@@ -57,6 +57,12 @@ impl RemoteStore {
         Ok(self.send_query(&StoreRequest::ListHubs)?.hubs)
     }
 
+    pub(crate) fn select_unrecorded_heads(&self, ids: &[Id]) -> ApiResult<Vec<Id>> {
+        Ok(self
+            .send_query(&StoreRequest::SelectUnrecordedHeads(ids.to_vec()))?
+            .ids)
+    }
+
     /// Has the daemon fetch what the hubs have of an import's source. The result has no `ids`.
     pub(crate) fn match_import(&self, query: ImportQuery) -> Result<ImportMatches, HistoryError> {
         let result = self.send_query(&StoreRequest::MatchImport(query))?;

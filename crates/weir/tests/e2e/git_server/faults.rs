@@ -11,20 +11,36 @@ use super::branches::list_open_heads;
 use super::{Person, Server, start_repository};
 use crate::support::hubs::block_on;
 use crate::support::proxy::Network;
-use crate::support::{Cluster, run_git, wait_until};
+use crate::support::{Cluster, run_git, wait_until, write_executable};
 
-#[test]
-fn push_that_arrives_after_its_lease_does_not_displace_a_confirmed_one() {
-    let (cluster, _agent, server, alice) = start_repository(2);
-    let bob = Person::clone_from(&cluster, &server, "bob", [&[], &[]]);
-    let importer = cluster.clone_agent("importer", &[]);
-    // Alice's commit is newer than both of Bob's.
+/// Restarts `server` so that `script` runs before each of its git processes.
+fn restart_with_git_wrapper(
+    cluster: &Cluster,
+    server: &mut Server,
+    persons: &[&Person],
+    script: &str,
+) {
+    let directory = cluster.get_root().join("wrapper");
+    fs::create_dir(&directory).unwrap();
+    let wrapper = format!("#!/bin/sh\nPATH=${{PATH#*:}}\n{script}\nexec git \"$@\"\n");
+    write_executable(&directory.join("git"), &wrapper);
+    server.kill_process();
+    let setup_script = format!("export PATH={directory:?}:$PATH");
+    (server.process, server.url, _) = Server::spawn_in_shell(&server.leaf, &setup_script);
+    for person in persons {
+        let url = server.format_url(&person.token);
+        person.run_git(&["remote", "set-url", "origin", &url]);
+    }
+}
+
+/// Gives `alice` a commit on `topic` that is newer than any other, and leaves the lock of its push to expire.
+fn start_unconfirmed_push(cluster: &Cluster, alice: &Person) {
     let seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + 3600;
     let stream = format!(
         "commit refs/heads/topic\ncommitter A <a> {seconds} +0000\ndata 0\nfrom refs/heads/main^0\nM 644 inline alice\ndata 0\n"
     );
     run_git(&alice.directory, &["fast-import"], stream.as_bytes());
-    // These are the requests of a server that is cut off while it sends her commit.
+    // These are the requests of a server that is cut off while it sends the commit.
     let config = cluster.load_client_config();
     block_on(async {
         let connection = WireClient::connect(&config, &config.hubs[0], "server", Lane::Small);
@@ -44,6 +60,14 @@ fn push_that_arrives_after_its_lease_does_not_displace_a_confirmed_one() {
                 .unwrap();
         }
     });
+}
+
+#[test]
+fn push_that_arrives_after_its_lease_does_not_displace_a_confirmed_one() {
+    let (cluster, _agent, server, alice) = start_repository(2);
+    let bob = Person::clone_from(&cluster, &server, "bob", [&[], &[]]);
+    let importer = cluster.clone_agent("importer", &[]);
+    start_unconfirmed_push(&cluster, &alice);
     for content in ["1", "2"] {
         bob.commit_file("bob", content);
         bob.run_git(&["push", "origin", "HEAD:refs/heads/topic"]);
@@ -56,6 +80,109 @@ fn push_that_arrives_after_its_lease_does_not_displace_a_confirmed_one() {
         bob.run_git(&["rev-parse", "HEAD"])
     );
     alice.expect_failure(&["push", "origin", "topic"], "[rejected]");
+}
+
+#[test]
+fn repeat_of_a_late_push_and_a_push_that_has_checked_the_branch_do_not_both_succeed() {
+    let (cluster, _agent, mut server, alice) = start_repository(2);
+    let bob = Person::clone_from(&cluster, &server, "bob", [&[], &[]]);
+    let importer = cluster.clone_agent("importer", &[]);
+    // The server's git stops for at most 120 s between the check of a push and its write.
+    let root = cluster.get_root();
+    let script = format!(
+        r#"case "$*" in *fast-export*)
+            touch {root:?}/paused
+            for _ in $(seq 1200); do [ -e {root:?}/resumed ] && break; sleep 0.1; done
+        esac"#
+    );
+    restart_with_git_wrapper(&cluster, &mut server, &[&alice, &bob], &script);
+    start_unconfirmed_push(&cluster, &alice);
+    bob.commit_file("bob", "");
+
+    let outcomes = std::thread::scope(|scope| {
+        let push = scope.spawn(|| bob.try_git(&["push", "origin", "HEAD:refs/heads/topic"]));
+        wait_until("the lease has expired, and the push is checked", || {
+            root.join("paused").exists()
+        });
+        importer.run_json(&["git", "import", "../person", "--push"]);
+        let marker_path = root.join("listed");
+        let repeat = scope.spawn(|| {
+            let hook = format!("#!/bin/sh\ntouch {:?}\n", root.join("listed"));
+            fs::create_dir_all(alice.directory.join(".git/hooks")).unwrap();
+            write_executable(&alice.directory.join(".git/hooks/pre-push"), &hook);
+            alice.try_git(&["push", "origin", "topic"])
+        });
+        wait_until("the repeat has been shown the refs", || {
+            marker_path.exists() || repeat.is_finished()
+        });
+        fs::write(root.join("resumed"), "").unwrap();
+        [push, repeat].map(|thread| thread.join().unwrap())
+    });
+    let winners = ([(&bob, "HEAD"), (&alice, "topic")]
+        .into_iter()
+        .zip(&outcomes))
+    .filter(|(_, outcome)| outcome.exit_status == Some(0))
+    .map(|((person, name), _)| person.run_git(&["rev-parse", name]));
+    assert_eq!(
+        Vec::from_iter(winners),
+        [bob.read_remote_ref("topic")],
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn late_push_is_recorded_by_the_next_listing_and_can_be_replaced_with_a_lease() {
+    let (cluster, _agent, server, alice) = start_repository(2);
+    let bob = Person::clone_from(&cluster, &server, "bob", [&[], &[]]);
+    start_unconfirmed_push(&cluster, &alice);
+    let importer = cluster.clone_agent("importer", &[]);
+    importer.run_json(&["git", "import", "../person", "--push"]);
+    wait_until("the lease has expired", || {
+        let outcome = alice.try_git(&["push", "--dry-run", "origin", "topic"]);
+        outcome.stderr.contains("Everything up-to-date")
+    });
+    bob.run_git(&["fetch"]);
+    let git_id = bob.commit_file("bob", "");
+    bob.run_git(&[
+        "push",
+        "--force-with-lease",
+        "origin",
+        "HEAD:refs/heads/topic",
+    ]);
+    assert_eq!(bob.read_remote_ref("topic"), git_id);
+}
+
+#[test]
+fn push_of_many_branches_starts_no_git_process_for_each() {
+    const BRANCH_COUNT: usize = 200;
+    let (cluster, _agent, mut server, person) = start_repository(2);
+    let log_path = cluster.get_root().join("git.log");
+    let script = format!("echo \"$*\" >> {log_path:?}");
+    restart_with_git_wrapper(&cluster, &mut server, &[&person], &script);
+    let stream = String::from_iter((0..BRANCH_COUNT).map(|index| {
+        format!("commit refs/heads/b{index}\ncommitter A <a> {index} +0000\ndata 0\nfrom refs/heads/main^0\n")
+    }));
+    run_git(&person.directory, &["fast-import"], stream.as_bytes());
+    fs::write(&log_path, "").unwrap();
+    person.run_git(&["push", "--all"]);
+    let log = fs::read_to_string(log_path).unwrap();
+    assert!(log.lines().count() < BRANCH_COUNT / 2, "{log}");
+    assert_eq!(person.list_remote_branches().len(), BRANCH_COUNT + 1);
+}
+
+#[test]
+fn branch_with_a_commit_after_the_maximum_time_can_be_replaced_deleted_and_created_again() {
+    let (_cluster, _agent, _server, person) = start_repository(2);
+    let stream = "commit refs/heads/topic\ncommitter A <a> 300000000000 +0000\ndata 0\nfrom refs/heads/main^0\n";
+    run_git(&person.directory, &["fast-import"], stream.as_bytes());
+    person.run_git(&["push", "origin", "topic"]);
+    for content in ["first", "second"] {
+        let git_id = person.commit_file("file", content);
+        person.run_git(&["push", "--force", "origin", "HEAD:refs/heads/topic"]);
+        assert_eq!(person.read_remote_ref("topic"), git_id);
+        person.run_git(&["push", "origin", ":topic"]);
+        assert_eq!(person.list_remote_branches(), ["main"]);
+    }
 }
 
 #[test]

@@ -161,11 +161,14 @@ fn lease_on_the_absence_of_a_landed_branch_holds() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pull fails on the tracking ref of a displaced branch")]
-fn pull_succeeds_after_an_agents_branch_has_displaced_a_landed_one() {
+fn fetch_behaves_as_on_a_stock_remote_after_a_branch_has_displaced_a_landed_one() {
     let (_cluster, agent, server, person) = start_repository(2);
+    person.run_git(&["clone", "--bare", ".", "../stock.git"]);
+    person.run_git(&["remote", "add", "stock", "../stock.git"]);
     person.commit_file("work", "landed");
-    person.run_git(&["push", "origin", "HEAD:refs/heads/task"]);
+    for remote in ["origin", "stock"] {
+        person.run_git(&["push", remote, "HEAD:refs/heads/task"]);
+    }
     land_task(&agent, &server);
     crate::git_directory::start_task(&agent, "task/api");
     agent.write_file("api", "open");
@@ -173,13 +176,15 @@ fn pull_succeeds_after_an_agents_branch_has_displaced_a_landed_one() {
     wait_until("only the open branch is listed", || {
         person.list_remote_branches() == ["main", "task/api"]
     });
-    let outcome = person.try_git(&["pull", "--no-rebase"]);
-    person.run_git(&["pull", "--no-rebase", "--prune"]);
-    assert_eq!(
-        outcome.exit_status,
-        Some(0),
-        "known issue: a pull fails on the tracking ref of a displaced branch"
-    );
+    // A stock remote accepts `task/api` only after the deletion of `task`.
+    person.run_git(&["-C", "../stock.git", "branch", "--move", "task", "task/api"]);
+    let [actual, expected] = ["origin", "stock"].map(|remote| {
+        let exit_status = person.try_git(&["fetch", remote]).exit_status;
+        person.run_git(&["fetch", "--prune", remote]);
+        person.run_git(&["rev-parse", "--verify", &format!("{remote}/task/api")]);
+        exit_status
+    });
+    assert_eq!(actual, expected);
 }
 
 #[test]

@@ -182,6 +182,36 @@ fn import_refuses_a_source_that_dropped_a_commit_which_git_pushed_from_another_b
 }
 
 #[test]
+fn import_refuses_a_source_whose_dropped_commit_a_forced_push_has_kept() {
+    for branch in ["main", "replacement"] {
+        let (cluster, agent, _server, person) = start_repository(2);
+        let importer = cluster.clone_agent("importer", &[]);
+        let import_arguments = ["git", "import", "../person", "--push"];
+        person.commit_file("dropped", "");
+        person.run_git(&["push"]);
+        person.run_git(&["reset", "--hard", "HEAD~1"]);
+        for path in ["first", "second"] {
+            person.commit_file(path, "");
+            person.run_git(&[
+                "push",
+                "--force",
+                "origin",
+                &format!("HEAD:refs/heads/{branch}"),
+            ]);
+            person.run_git(&["push", "--force", "origin", "HEAD:main"]);
+            for leaf in [&agent, &importer] {
+                leaf.run_json(&["pull"]);
+                (leaf.try_json(&import_arguments)).expect_error(1, "invalid_state");
+            }
+        }
+        person.commit_file("third", "");
+        importer.run_json(&[&import_arguments[..], &["--allow-divergence"]].concat());
+        person.commit_file("fourth", "");
+        importer.run_json(&import_arguments);
+    }
+}
+
+#[test]
 fn report_of_a_landing_names_the_git_id_of_its_merge() {
     let (_cluster, agent, _server, person) = start_repository(2);
     agent.write_file("agent", "");

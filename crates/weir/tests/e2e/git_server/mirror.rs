@@ -172,7 +172,6 @@ fn export_streams_a_file_that_exceeds_the_memory_of_git() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the failed export of one branch fails every push")]
 fn push_to_main_succeeds_while_the_export_of_a_task_fails() {
     let (_cluster, agent, mut server, person) = start_repository(2);
     restart_without_file_size_signal(&mut server, &person);
@@ -181,9 +180,10 @@ fn push_to_main_succeeds_while_the_export_of_a_task_fails() {
     agent.write_file("large", generate_bytes("large", 12 << 20));
     agent.commit_and_push("Add a large file");
     person.commit_file("small", "");
-    assert_eq!(
-        person.try_git(&["push"]).exit_status,
-        Some(0),
-        "known issue: the failed export of one branch fails every push"
-    );
+    person.run_git(&["push"]);
+    person.run_git(&["push", "origin", "HEAD:refs/heads/other"]);
+    person.expect_failure(&["push", "origin", "HEAD:refs/heads/task"], "not confirmed");
+    person.expect_failure(&["fetch", "--prune"], "503");
+    limit_file_size(&server, None);
+    assert_eq!(person.list_remote_branches(), ["main", "other", "task"]);
 }
