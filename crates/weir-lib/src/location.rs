@@ -19,6 +19,8 @@ const LOCK_FILE: &str = "daemon.lock";
 pub const SOCKET_FILE: &str = "daemon.sock";
 /// Exists in the `.weir` that the sandbox of a tree sees.
 pub(crate) const SANDBOX_MARKER_FILE: &str = "sandboxed";
+/// An empty file of a leaf with sandboxes. Its inode serves the access check of a removal, after one has used all others.
+pub const INODE_RESERVE_FILE: &str = "inode-reserve";
 
 /// A working tree, and the leaf whose store it uses.
 #[derive(Clone, Debug)]
@@ -89,6 +91,9 @@ impl Location {
             return Err(ApiError::new(ErrorCode::Forbidden, message)
                 .with_hint("if it is your working tree, change its owner with `chown`"));
         }
+        weir_worktree::mount::restore_git_mount(root).map_err(|error| {
+            ApiError::from(error).with_hint("run `weir status` as the user who mounted the tree")
+        })?;
         Ok(Some(Location {
             tree_root: root.to_owned(),
             is_sandboxed: path.join(SANDBOX_MARKER_FILE).exists(),

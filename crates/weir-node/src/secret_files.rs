@@ -20,10 +20,12 @@ use crate::files::{
 };
 
 const SECRET_ATTRIBUTE: &str = "user.weir.token";
-/// Precedes the nonce, the ciphertext and its tag, in hexadecimal.
+/// Starts each line, and precedes the nonce, the ciphertext and its tag, in hexadecimal.
 const ENCRYPTED_PREFIX: &str = "weir-encrypted:";
 /// Relative to the user's state directory.
 const KEY_FILE: &str = "weir/token-key";
+/// How many keys can decrypt a file. A user has several with several state directories, as in temporary containers.
+const MAX_CIPHERTEXT_COUNT: usize = 4;
 const KEY_BYTES: usize = 32;
 
 /// Durably replaces `path` with a file of mode 0600 for `secret`. On a file system without extended attributes, its
@@ -41,9 +43,9 @@ pub fn write_secret_file(path: &Path, secret: &str) -> Result<(), NodeError> {
 /// attribute and this user lacks the key.
 pub fn read_secret_file(path: &Path) -> io::Result<String> {
     let content = read_content(path)?;
-    let secret = match content.strip_prefix(ENCRYPTED_PREFIX) {
-        Some(encrypted) => decrypt_secret(encrypted),
-        None => Some(content).filter(|content| !content.is_empty()),
+    let secret = match content.starts_with(ENCRYPTED_PREFIX) {
+        true => content.lines().find_map(decrypt_secret),
+        false => Some(content).filter(|content| !content.is_empty()),
     };
     secret.map_or_else(|| read_attribute(path), Ok)
 }
@@ -61,13 +63,25 @@ pub fn hide_secret_file(path: &Path) {
             set_attribute(&file, &secret)?;
             file.sync_all()?;
         }
-        let encrypted = content.strip_prefix(ENCRYPTED_PREFIX);
+        let mut lines = Vec::from_iter(
+            content
+                .lines()
+                .filter(|line| line.starts_with(ENCRYPTED_PREFIX)),
+        );
         // The file's owner could not decrypt what another user, such as root, has encrypted.
         let is_owner = fs::metadata(path)?.uid() == rustix::process::geteuid().as_raw();
-        if encrypted.is_some_and(|encrypted| !is_owner || decrypt_secret(encrypted).is_some()) {
+        if lines
+            .iter()
+            .any(|line| !is_owner || decrypt_secret(line).is_some())
+        {
             return Ok(());
         }
-        let new_content = encrypt_secret(&secret, path);
+        // The first key is the likeliest to be a permanent one.
+        if lines.len() >= MAX_CIPHERTEXT_COUNT {
+            lines.remove(1);
+        }
+        let new_content =
+            encrypt_secret(&secret, path).map(|line| [&lines[..], &[&line]].concat().join("\n"));
         if new_content.is_some() || content == secret {
             // The attribute serves a reader, or a crash, between these steps.
             let mut file = open_file()?;
@@ -137,8 +151,8 @@ fn encrypt_secret(secret: &str, path: &Path) -> Option<String> {
     Some(format!("{ENCRYPTED_PREFIX}{encrypted}\n"))
 }
 
-fn decrypt_secret(encrypted: &str) -> Option<String> {
-    let mut bytes = hex::decode(encrypted).ok()?;
+fn decrypt_secret(line: &str) -> Option<String> {
+    let mut bytes = hex::decode(line.strip_prefix(ENCRYPTED_PREFIX)?).ok()?;
     let (nonce, ciphertext) = bytes.split_first_chunk_mut::<NONCE_LEN>()?;
     let plaintext = read_key(&get_key_path()?)?
         .open_in_place(

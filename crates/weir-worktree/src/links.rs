@@ -10,7 +10,7 @@
 //! | `LEAF/worktrees/NAME` | `TREE` |
 //! | `LEAF/worktrees/NAME.relative` | `TREE`, relatively |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
@@ -19,9 +19,14 @@ use std::path::{Component, Path, PathBuf};
 
 use weir_format::{Id, Kind};
 use weir_os::files::allow_absence;
+use weir_os::mount_table::MountTable;
 
 use crate::error::IoContext;
-use crate::{Result, WorkingTree};
+use crate::mount::{UncoveredDirectory, is_server_paused};
+use crate::{Result, TreeState, WorkingTree};
+
+/// The stored state of each tree whose server does not answer, by its root.
+type PausedTrees = BTreeMap<PathBuf, TreeState>;
 
 pub(crate) const LEAF_LINK: &str = ".weir/leaf";
 pub(crate) const REGISTRATION_LINK: &str = ".weir/registration";
@@ -119,9 +124,15 @@ impl<'a> TreeRegistry<'a> {
 
     /// Returns the roots of the registered trees that still exist.
     pub fn list_roots(&self) -> Result<BTreeSet<PathBuf>> {
+        self.list_roots_except(&BTreeMap::new())
+    }
+
+    /// As [`Self::list_roots`], without a lookup in any of `paused_trees`.
+    pub fn list_roots_except(&self, paused_trees: &PausedTrees) -> Result<BTreeSet<PathBuf>> {
         let mut roots = BTreeSet::new();
         for entry in self.list_entries()? {
             if let Some(root) = resolve_link(&entry)?
+                && !paused_trees.contains_key(&root)
                 && self.is_linked(&root)?
                 && WorkingTree::exists(&root)?
             {
@@ -129,6 +140,35 @@ impl<'a> TreeRegistry<'a> {
             }
         }
         Ok(roots)
+    }
+
+    /// Finds the mounted trees whose servers do not answer, without a request through their mounts.
+    pub fn find_paused_trees(&self) -> Result<PausedTrees> {
+        let text = fs::read("/proc/thread-self/mountinfo").unwrap_or_default();
+        let table = MountTable::parse(&text);
+        let mut roots = BTreeSet::new();
+        for entry in self.list_entries()? {
+            roots.extend(resolve_link(&entry)?);
+        }
+        roots.retain(|root| {
+            table
+                .as_ref()
+                .is_some_and(|table| table.count_mounts_at(root) > 0)
+        });
+        let (mut trees, mut views) = (PausedTrees::new(), BTreeMap::new());
+        for root in &roots {
+            // The caller reports the error of a tree that cannot be examined, when it uses that.
+            if let (Some(parent), Some(name)) = (root.parent(), root.file_name())
+                && let Ok(view) =
+                    (views.entry(parent)).or_insert_with(|| UncoveredDirectory::open(parent))
+                && let uncovered_root = view.get_path().join(name)
+                && matches!(is_server_paused(&uncovered_root), Ok(true))
+            {
+                let state = WorkingTree::read_stored_state(&uncovered_root);
+                trees.insert(root.clone(), state.ok().flatten().unwrap_or_default());
+            }
+        }
+        Ok(trees)
     }
 
     /// Returns whether the removal of `root`, which [`Self::list_roots`] has listed, has begun or ended since.

@@ -47,6 +47,7 @@ pub(crate) use self::git_sync::{
 pub(crate) use self::git_update::{FETCH_TIMEOUT, convert_git_error, find_merge_bases};
 use self::recent_manifests::RecentManifests;
 use self::sandboxes::SandboxedTrees;
+pub(crate) use self::sandboxes::create_paused_server_error;
 pub use self::sandboxes::{ConfinedThread, SandboxedTree};
 pub use self::session::Session;
 use self::sink::OutboxSink;

@@ -224,12 +224,7 @@ impl SandboxedTree {
     /// As [`Self::mount`], for only the daemon's view.
     pub(crate) fn mount_private_view(&self) -> ApiResult<()> {
         if is_server_paused(&self.get_uncovered_root())? {
-            let message = format!(
-                "the server of {} does not respond",
-                self.directory.display()
-            );
-            return Err(ApiError::new(ErrorCode::Unavailable, message)
-                .with_hint("resume that process, or run `weir worktree remove --force`"));
+            return Err(create_paused_server_error(&self.directory));
         }
         let _state = self.mount_state.lock();
         if self.is_removed() {
@@ -312,6 +307,13 @@ impl SandboxedTree {
             .and_then(|_| sync_directory(path.parent().expect("the file has a directory")))
             .with_path(&path)
     }
+}
+
+/// Returns the error of a command that needs the paused server of the tree at `directory`.
+pub(crate) fn create_paused_server_error(directory: &Path) -> ApiError {
+    let message = format!("the server of {} does not respond", directory.display());
+    ApiError::new(ErrorCode::Unavailable, message)
+        .with_hint("resume that process, or run `weir worktree remove --force`")
 }
 
 /// Returns the root beneath the mount of the tree in `home`, and fills `cache` with the parent of `home`. If that cannot be

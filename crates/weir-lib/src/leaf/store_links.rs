@@ -27,7 +27,7 @@ use super::Leaf;
 use super::git_update::convert_git_error;
 use super::link_location::{LinkLocation, is_trusted_directory};
 use super::sandboxes::{RECORD_EXTENSION, REMOVED_RECORD_EXTENSION, SANDBOX_DIRECTORY};
-use crate::location::is_trusted_user;
+use crate::location::{SANDBOX_MARKER_FILE, is_trusted_user};
 use crate::operations::DEFAULT_BRANCH;
 use crate::secrets::exclude_from_commits;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
@@ -53,7 +53,11 @@ pub(crate) fn protect_unpushed_commits(leaf: &Leaf) -> ApiResult<()> {
         return Ok(());
     }
     let result = match leaf.is_sandboxed() {
-        true => (leaf.segment_links).link_through(leaf.node.store().get_durable_segment()),
+        true => {
+            let status = leaf.node.get_identity_status().unwrap_or_default();
+            let segment = leaf.node.store().get_durable_segment();
+            (leaf.segment_links).link_through(segment, status.unacknowledged_count > 0)
+        }
         false => update_store_links(leaf),
     };
     result.inspect_err(
@@ -104,11 +108,12 @@ impl SegmentLinks {
         }
     }
 
-    /// Returns once `segment`, whose files exist, and all earlier segments have links. The caller may be confined.
-    fn link_through(&self, segment: u32) -> ApiResult<()> {
-        if segment > self.linked_segment.load(Ordering::SeqCst) {
+    /// Returns once `segment`, whose files exist, and all earlier segments have links. The caller may be confined. If it
+    /// `has_unpushed_write`, earlier calls do not count, since git may have made the repository after them.
+    fn link_through(&self, segment: u32, has_unpushed_write: bool) -> ApiResult<()> {
+        if has_unpushed_write || segment > self.linked_segment.load(Ordering::SeqCst) {
             let directory = self.leaf_directory.clone();
-            run_unconfined(move || link_new_log_files(&directory))?;
+            run_unconfined(move || Ok(link_new_log_files(&directory)))??;
             self.linked_segment.fetch_max(segment, Ordering::SeqCst);
         }
         Ok(())
@@ -116,19 +121,23 @@ impl SegmentLinks {
 }
 
 /// Links the log files that have no link. It deletes no link, because `git clean` may be running.
-fn link_new_log_files(leaf_directory: &Path) -> io::Result<()> {
+fn link_new_log_files(leaf_directory: &Path) -> ApiResult<()> {
     let locations = LinkLocation::list(&leaf_directory.with_file_name(""));
     let Some(location) = locations.first() else {
         return Ok(());
     };
-    let destination = (location.path.join(LINK_DIRECTORY)).join(LEAF_STORE_DIRECTORY);
+    let directory = location.path.join(LINK_DIRECTORY);
+    if !directory.join(LEAF_CONFIG_FILE).try_exists()? {
+        return update_location(location, leaf_directory, || Ok(true));
+    }
+    let destination = directory.join(LEAF_STORE_DIRECTORY);
     let _lock = lock_directory(&location.path)?;
     let linked_names =
         BTreeSet::from_iter(list_entries(&destination)?.iter().map(DirEntry::file_name));
     let source = leaf_directory.join(LEAF_STORE_DIRECTORY);
     let mut names = Vec::from_iter(list_entries(&source)?.iter().map(DirEntry::file_name));
     names.retain(|name| !linked_names.contains(name));
-    create_links(&names, &source, &destination)
+    create_links(&names, &source, &destination).with_path(&destination)
 }
 
 /// Durably links the files `names` of `source` into `destination`, unless they have been deleted.
@@ -159,7 +168,10 @@ fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
     let Some((location, old_locations)) = locations.split_first() else {
         return Ok(());
     };
-    update_location(location, leaf)?;
+    update_location(location, &leaf.directory, || {
+        let has_sandbox = !leaf.node.list_identities().is_empty();
+        Ok(has_sandbox || leaf.node.get_status()?.unacknowledged_count > 0)
+    })?;
     // A restoration must not find outdated links.
     for old in old_locations
         .iter()
@@ -199,11 +211,11 @@ pub(crate) fn require_store_links(leaf: &Leaf) -> ApiResult<()> {
     })
 }
 
-fn update_location(location: &LinkLocation, leaf: &Leaf) -> ApiResult<()> {
-    let needs_links = || {
-        let has_sandbox = !leaf.node.list_identities().is_empty();
-        ApiResult::Ok(has_sandbox || leaf.node.get_status()?.unacknowledged_count > 0)
-    };
+fn update_location(
+    location: &LinkLocation,
+    leaf_directory: &Path,
+    needs_links: impl Fn() -> ApiResult<bool>,
+) -> ApiResult<()> {
     if location.is_external && needs_links()? {
         create_directory(&location.path, 0o700).with_path(&location.path)?;
     }
@@ -220,7 +232,7 @@ fn update_location(location: &LinkLocation, leaf: &Leaf) -> ApiResult<()> {
         .chain([SANDBOX_DIRECTORY])
         .chain(tree_state_directory)
     {
-        link_files(&leaf.directory.join(name), &directory.join(name)).with_path(&directory)?;
+        link_files(&leaf_directory.join(name), &directory.join(name)).with_path(&directory)?;
     }
     // The configuration comes last, and so shows that the links are complete.
     if !directory
@@ -228,7 +240,7 @@ fn update_location(location: &LinkLocation, leaf: &Leaf) -> ApiResult<()> {
         .try_exists()
         .with_path(&directory)?
     {
-        let mut config = ClientConfig::load(&leaf.directory.join(LEAF_CONFIG_FILE))?;
+        let mut config = ClientConfig::load(&leaf_directory.join(LEAF_CONFIG_FILE))?;
         config.token.clear();
         config.save(&directory.join(LEAF_CONFIG_FILE))?;
     }
@@ -294,8 +306,8 @@ pub(crate) fn restore_deleted_leaf(root: &Path) -> ApiResult<()> {
         .with_path(&leaf_directory)
 }
 
-/// Whether `leaf_directory` is absent or empty, or has lost its configuration and log but not the mount points of its
-/// sandboxes, which git cannot delete.
+/// Whether `leaf_directory` is absent, or has lost its configuration and log. git leaves the mount points of sandboxes,
+/// and whatever the daemon changes during the deletion.
 fn is_leaf_deleted(leaf_directory: &Path) -> io::Result<bool> {
     let Some(metadata) = allow_absence(leaf_directory.symlink_metadata())? else {
         return Ok(true);
@@ -303,14 +315,19 @@ fn is_leaf_deleted(leaf_directory: &Path) -> io::Result<bool> {
     if !metadata.is_dir() {
         return Ok(false);
     }
-    if !leaf_directory.join(SANDBOX_DIRECTORY).exists() {
-        // A greater link count shows a subdirectory.
-        return Ok(metadata.nlink() <= 2
-            && fs::read_dir(leaf_directory).is_ok_and(|mut entries| entries.next().is_none()));
+    // The other entries are those of a linked tree, of a sandbox's, and of one that is being created.
+    let may_exist = |name| {
+        !allow_absence(leaf_directory.join(name).symlink_metadata())
+            .is_ok_and(|entry| entry.is_none())
+    };
+    if [LEAF_CONFIG_FILE, "leaf", SANDBOX_MARKER_FILE, "incomplete"]
+        .into_iter()
+        .any(may_exist)
+    {
+        return Ok(false);
     }
     let is_log = |entry: &DirEntry| entry.path().extension() == Some("log".as_ref());
-    Ok(!leaf_directory.join(LEAF_CONFIG_FILE).try_exists()?
-        && !(list_entries(&leaf_directory.join(LEAF_STORE_DIRECTORY))?.iter()).any(is_log))
+    Ok(!(list_entries(&leaf_directory.join(LEAF_STORE_DIRECTORY))?.iter()).any(is_log))
 }
 
 /// Deletes what the daemon has written to `leaf_directory` during its deletion.

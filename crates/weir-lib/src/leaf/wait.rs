@@ -7,7 +7,7 @@ use weir_node::{Connectivity, LEAF_CONFIG_FILE, NodeError, PendingRequest};
 use weir_protocol::{BranchRecord, BranchRequest, BranchResponse, LandingOutcome, LandingRequest};
 use weir_sync::{NodeState, Request, Response, Scope};
 
-use super::{Leaf, StoredToken};
+use super::{Leaf, StoredToken, protect_unpushed_commits};
 use crate::context::{Context, DEFAULT_TIMEOUT};
 use crate::progress::{Progress, ProgressDeadline};
 use crate::text::escape_text;
@@ -20,6 +20,8 @@ const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a landing may take before [`WithoutMajority::Fail`] checks for a majority. It outlasts an election.
 const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a push waits before it links its commits against `git clean`. An ordinary one ends sooner, and pays nothing.
+const STORE_LINK_DELAY: Duration = Duration::from_millis(500);
 
 const REFUSED_TOKEN_HINT: &str =
     "the host gave this tree its token; its commits and edits stay on this machine";
@@ -64,7 +66,12 @@ impl Leaf {
         let progress = Progress::start(context, "Pushing batches");
         let mut backlog = Backlog::default();
         let request = self.node.begin_request(request);
+        let mut link_time = Some(Instant::now() + STORE_LINK_DELAY);
         let result = self.wait_for_request(request, context.get_timeout(), context, || {
+            // The process may be killed during the wait. The command's end reports an error.
+            if link_time.take_if(|time| Instant::now() >= *time).is_some() {
+                let _ = protect_unpushed_commits(self);
+            }
             Ok(backlog.update(self.node.get_status()?.unacknowledged_count, &progress))
         });
         result.map(Response::into_hubs).map_err(|error| {

@@ -322,8 +322,15 @@ fn list_worktrees(leaf: &Leaf, context: &Context) -> ApiResult<WorktreeList> {
     let clone_root = leaf.directory.parent().map(Path::to_owned);
     let mut worktrees = Vec::new();
     let registry = TreeRegistry::new(&leaf.directory);
-    for root in clone_root.into_iter().chain(registry.list_roots()?) {
-        let state = match Session::new(leaf, &root).get_tree_state(context) {
+    let paused_trees = registry.find_paused_trees()?;
+    let mut roots = registry.list_roots_except(&paused_trees)?;
+    roots.extend(paused_trees.keys().cloned());
+    for root in clone_root.into_iter().chain(roots) {
+        let result = match paused_trees.get(&root) {
+            Some(state) => Ok(state.clone()),
+            None => Session::new(leaf, &root).get_tree_state(context),
+        };
+        let state = match result {
             Err(_)
                 if !leaf.directory.starts_with(&root) && registry.has_removal_begun(&root)? =>
             {

@@ -63,6 +63,19 @@ pub fn mount_git_directory<E: From<crate::Error>>(
     Ok(attach().at_path("mount", &path)?)
 }
 
+/// Mounts the `.git` that the tree at `root` lacks if a server of 0.6.0 has succeeded one of this release.
+pub fn restore_git_mount(root: &Path) -> Result<()> {
+    let (source, path) = (root.join(GIT_SOURCE), root.join(".git"));
+    if source.join("HEAD").exists()
+        && !has_own_git_mount(root)
+        && path.is_dir()
+        && is_git_directory_absent(root)?
+    {
+        bind_directory(&source, &path, 0).at_path("mount", &path)?;
+    }
+    Ok(())
+}
+
 /// Adapts the `git_directory` that 0.6.0 reached through a symlink. Its `core.worktree` is `anchor/../..`.
 pub(super) fn convert_linked_directory(git_directory: &Path) -> io::Result<()> {
     let anchor_path = git_directory.join("anchor");

@@ -40,7 +40,7 @@ pub use self::export::{
 };
 pub(crate) use self::files::MountedFiles;
 pub(crate) use self::git_mount::has_own_git_mount;
-pub use self::git_mount::{is_git_directory_absent, mount_git_directory};
+pub use self::git_mount::{is_git_directory_absent, mount_git_directory, restore_git_mount};
 use self::protocol::ControlRequest;
 pub(crate) use self::protocol::read_monotonic_time;
 #[cfg(test)]

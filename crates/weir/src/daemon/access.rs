@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::Pid;
 use weir_fsmonitor::read_mounts;
-use weir_lib::location::FileIdentity;
+use weir_lib::location::{FileIdentity, INODE_RESERVE_FILE};
 use weir_lib::{ApiError, ApiResult, ErrorCode, PathContext};
 use weir_node::LEAF_DIRECTORY;
 use weir_os::files::allow_absence;
@@ -205,11 +205,25 @@ pub(crate) fn check_relayed_write(connection: &Connection, leaf_directory: &Path
 
 /// Has the client create a file in `directory`. An error names `subject`.
 fn check_write_access(connection: &Connection, directory: &Path, subject: &Path) -> ApiResult<()> {
-    let path = build_proof_path(directory);
-    let answer = connection.run_callback(Callback::CreateFile {
-        path: path.clone().into(),
-    });
-    check_creation(subject, answer, fs::remove_file(&path))
+    let check_proof = || {
+        let path = build_proof_path(directory);
+        let answer = connection.run_callback(Callback::CreateFile {
+            path: path.clone().into(),
+        });
+        check_creation(subject, answer, fs::remove_file(&path))
+    };
+    let reserve_path = directory.join(INODE_RESERVE_FILE);
+    match check_proof() {
+        Err(error)
+            if error.code == ErrorCode::DiskFull && fs::remove_file(&reserve_path).is_ok() =>
+        {
+            let result = check_proof();
+            // The next `worktree add` of a sandbox tries again.
+            let _ = File::create_new(reserve_path);
+            result
+        }
+        result => result,
+    }
 }
 
 /// Returns the directory of the process `pid`, unless /proc shows another PID namespace.

@@ -204,6 +204,13 @@ fn copy_without_attributes_has_the_token_only_for_the_user_with_the_key() {
     run_as("owner", &copy, "pull").expect_json();
     // That command has restored the attribute.
     run_as("other", &copy, "pull").expect_json();
+    run_as("owner", &copy_tree(&copy, "owner-copy"), "pull").expect_json();
+    // The commands of temporary containers, each with a new key, keep the ciphertext of the key of the clone.
+    for index in 0..5 {
+        run_as(&format!("container-{index}"), &copy, "pull").expect_json();
+    }
+    copy_tree(&copy, "first-key-copy").run_json(&["pull"]);
+    run_as("container-4", &copy_tree(&copy, "last-key-copy"), "pull").expect_json();
 
     let copy = copy_tree(&original, "second-copy");
     let line = format!("token = \"{}\"\n", cluster.read_client_setting("token"));

@@ -11,6 +11,7 @@ use weir_worktree::mount::is_mounted_tree;
 
 use super::damaged_leaf::{CommitUse, is_caused_by_loss, read_tree_state};
 use super::scope_rules::is_from_earlier_epoch;
+use crate::leaf::create_paused_server_error;
 use crate::tree_state::unlanded::{CommitStatus, list_imports};
 use crate::{ApiResult, Context, Leaf, Session};
 
@@ -47,6 +48,9 @@ impl RetainedSet {
         let mut ids = list_unpushed_manifests(leaf)?;
         ids.retain(|id| !unresolvable_ids.contains(id));
         let registry = TreeRegistry::new(&leaf.directory);
+        if let Some(root) = registry.find_paused_trees()?.keys().next() {
+            return Err(create_paused_server_error(root));
+        }
         let mut roots = registry.list_roots()?;
         roots.extend(leaf.directory.parent().map(Path::to_owned));
         // A command may remove a tree meanwhile, but not the one that holds the store.

@@ -22,7 +22,7 @@ use super::{
     require_no_lost_work,
 };
 use crate::leaf::{SandboxedTree, create_git_directory, stage_git_directory};
-use crate::location::SANDBOX_MARKER_FILE;
+use crate::location::{INODE_RESERVE_FILE, SANDBOX_MARKER_FILE};
 use crate::operations::cancellation::SandboxCancellations;
 use crate::operations::checkout::update_tree;
 use crate::operations::{DEFAULT_BRANCH, build_usage_error};
@@ -97,6 +97,8 @@ pub(super) fn add_tree(
     let host = session.leaf;
     context.get_caller().check_new_directory(&host.directory)?;
     let directory = resolve_new_directory(directory, host)?;
+    let reserve_path = host.directory.join(INODE_RESERVE_FILE);
+    fs::write(&reserve_path, "").with_path(&reserve_path)?;
     let owner = (request.owner).filter(|&uid| uid != rustix::process::geteuid().as_raw());
     let file_count = host
         .sandboxes

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use super::{GitUser, land_task, list_changed_paths, read_from_main, start_project};
+use crate::support::hubs::ChildProcess;
 use crate::support::{Agent, CommandExt, get_string, is_process_running, wait_until};
 
 #[test]
@@ -349,4 +350,23 @@ fn commit_whose_links_fail_is_confirmed_only_once_it_is_pushed() {
     bob.write_file("library.txt", "sent by the daemon\n");
     bob.run_json(&["commit", "-m", "More"]);
     assert_eq!(bob.run_json(&["status"])["unacknowledged_count"], 0);
+}
+
+#[test]
+fn commit_whose_push_is_killed_survives_a_clean_that_leaves_a_remnant() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    cluster.stop();
+    bob.write_file("library.txt", "unpushed\n");
+    let arguments = ["--timeout=600", "commit", "-m", "Unpushed", "--push"];
+    let child = ChildProcess(bob.build_command(&arguments).spawn().unwrap());
+    wait_until("the waiting command has linked the log", || {
+        bob.directory.join(".git/weir/leaf/config.toml").exists()
+    });
+    drop(child);
+    bob.run_git("clean -ffdx");
+    // git leaves a directory in which the daemon deletes a file at the same time.
+    bob.write_file(".weir/removed-trees/remnant", "");
+    let outcome = bob.run(&["cat", "HEAD", "library.txt"]);
+    assert_eq!(outcome.expect_success(), "unpushed\n");
 }

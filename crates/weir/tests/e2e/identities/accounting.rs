@@ -574,3 +574,57 @@ fn the_push_of_a_leaf_and_the_removal_of_a_tree_cancel_the_forks_that_a_sandbox_
     host.remove_sandbox(&sandbox, &["--timeout=10"])
         .expect_success();
 }
+
+#[test]
+fn a_clean_keeps_the_commits_of_a_sandbox_that_is_older_than_the_leafs_git_repository() {
+    let Some(host) = Host::start_with(&["--no-git", "--no-checkout"]) else {
+        return;
+    };
+    let sandbox = host.add_sandbox_with("refused", &["--read-only"], None);
+    sandbox.commit_file("first", "unpushed", "--branch task");
+    let run_git = |arguments: &[&str]| {
+        let mut command = std::process::Command::new("git");
+        command
+            .args(arguments)
+            .current_dir(&host.leaf.directory)
+            .run()
+    };
+    run_git(&["init"]).expect_success();
+    let id = sandbox.commit_file("second", "unpushed", "");
+    host.leaf.kill_daemon();
+    run_git(&["clean", "-ffdx"]);
+    assert!(!host.leaf.directory.join(".weir/config.toml").exists());
+    host.leaf.run_json(&["show", &id]);
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("the sandbox's mounts are detached", || {
+        let mounts = std::fs::read_to_string("/proc/self/mountinfo").unwrap();
+        !mounts.contains(host.cluster.get_root().to_str().unwrap())
+    });
+}
+
+#[test]
+fn the_status_of_a_leaf_counts_no_stored_commit_of_a_revoked_token_after_a_kill() {
+    let Some(host) = Host::start_with(&SCOPE) else {
+        return;
+    };
+    let author = host.add_sandbox("author");
+    let run_script = |script: &str| {
+        host.leaf.run_json(&["daemon", "stop"]);
+        let mut command = std::process::Command::new("sh");
+        command.args(["-ec", script]);
+        (command.current_dir(&host.leaf.directory).run()).expect_success();
+    };
+    host.cluster.stop();
+    author.commit_file("file", "1", "--branch task");
+    run_script("cp -a .weir/store ../saved-store");
+    host.cluster.restart();
+    host.leaf.run_json(&["daemon", "start"]);
+    author.run_json("push");
+    // The store is then as after a kill just before the acknowledgement was durable.
+    run_script("rm -r .weir/store; mv ../saved-store .weir/store");
+    host.revoke_token("author");
+    host.leaf.run_json(&["daemon", "start"]);
+    wait_until("status counts no write", || {
+        count_unacknowledged_writes(&host) == 0
+    });
+}

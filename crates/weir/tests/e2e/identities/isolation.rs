@@ -266,14 +266,26 @@ fn a_sandbox_that_does_not_read_its_output_blocks_one_reclone_at_most() {
 
 #[test]
 fn a_sandbox_that_has_filled_the_disk_can_be_removed() {
+    remove_sandbox_after("cat /dev/zero > tree/large || cat /dev/zero > disk/rest || true");
+}
+
+#[test]
+fn a_sandbox_that_has_used_every_inode_can_be_removed() {
+    remove_sandbox_after(
+        "mkdir tree/large; seq -f tree/large/%g 2000 | xargs touch || seq -f disk/%g 2000 | xargs touch || true",
+    );
+}
+
+/// Removes a sandbox by force after the shell command `fill_script` has filled the leaf's disk.
+fn remove_sandbox_after(fill_script: &str) {
     let Some(host) = Host::start() else { return };
     let token_path = host.create_token("agent", &[]);
-    let script = "mkdir disk; mount -t tmpfs -o size=200m tmpfs disk
+    let script = "mkdir disk; mount -t tmpfs -o size=200m,nr_inodes=1000 tmpfs disk
         trap '$0 -C disk/leaf daemon stop' EXIT
         $0 clone cluster/client.toml disk/leaf
         $0 -C disk/leaf worktree add --mount ../../tree --token-file $1
-        cat /dev/zero > tree/large || cat /dev/zero > disk/rest || true
-        $0 -C disk/leaf worktree remove --force ../../tree || { rm tree/large; $0 -C disk/leaf worktree remove --force ../../tree; exit 1; }";
+        sh -c \"$2\"
+        $0 -C disk/leaf worktree remove --force ../../tree || { rm -r tree/large; $0 -C disk/leaf worktree remove --force ../../tree; exit 1; }";
     let mut command = Command::new("unshare");
     command.args([
         "--mount",
@@ -282,6 +294,7 @@ fn a_sandbox_that_has_filled_the_disk_can_be_removed() {
         script,
         env!("CARGO_BIN_EXE_weir"),
         &token_path,
+        fill_script,
     ]);
     command
         .current_dir(host.cluster.get_root())
@@ -506,4 +519,39 @@ fn killed_servers_leave_a_bounded_stack_of_mounts_and_each_sandbox_gets_the_new_
         std::io::Write::write_all(reader.stdin.as_mut().unwrap(), b"\n").unwrap();
         assert_eq!(reader.wait_with_output().unwrap().stdout, b"one\n");
     }
+}
+
+#[test]
+fn a_paused_server_of_a_tree_without_a_token_fails_a_reclone_and_blocks_no_listing() {
+    let Some(host) = Host::start() else { return };
+    host.leaf
+        .run_json(&["worktree", "add", "--mount", "../paused"]);
+    // The next daemon has not opened the tree.
+    for subcommand in ["stop", "start"] {
+        host.leaf.run_json(&["daemon", subcommand]);
+    }
+    let root = host.cluster.get_root().join("paused");
+    let pid = read_server_pid(&root);
+    fs::write(root.join("new"), "").unwrap();
+    let _paused = PausedProcess::pause(pid);
+    let run_bounded = |arguments: &[&str]| {
+        let mut command = host.leaf.build_command(arguments);
+        let mut child = (command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn())
+        .unwrap();
+        wait_until("the command has ended", || {
+            child.try_wait().unwrap().is_some()
+        });
+        child.wait_with_output().unwrap()
+    };
+    let output = run_bounded(&["worktree", "list"]);
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("/paused"),
+        "{output:?}"
+    );
+    let output = run_bounded(&["reclone"]);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("/paused does not respond"), "{output:?}");
 }

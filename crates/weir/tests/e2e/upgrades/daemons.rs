@@ -206,6 +206,23 @@ fn an_older_mount_server_keeps_open_files_and_edits_and_the_next_mount_replaces_
     write_executable(&path, "#!/bin/sh\nexit 1");
     leaf.run_json(&["status"]);
     crate::working_tree::mount_points::assert_git_directory_is_plain(&leaf);
+
+    // The previous release's server does not mount `.git`.
+    leaf.write_file(".git/info/exclude", "excluded\n");
+    leaf.write_file("excluded", "secret");
+    leaf.run_json(&["worktree", "unmount"]);
+    let mut command = Command::new(&previous_binary);
+    command
+        .args(["worktree", "mount"])
+        .current_dir(&leaf.directory);
+    command.run().expect_success();
+    assert_eq!(read_server_binary(), previous_binary);
+    let status = leaf.run_json(&["status"]);
+    assert!(
+        !status["changes"].to_string().contains("excluded"),
+        "{status}"
+    );
+    assert!(leaf.directory.join(".git/HEAD").exists());
 }
 
 #[test]
