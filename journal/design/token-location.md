@@ -36,7 +36,7 @@ With the attribute alone, `cp -r` lost the token, and `mv` to a file system with
 | The token as the name of a socket, which `mv` recreates and `tar` skips | `find`, and the warning of `tar`, print it |
 | The content is the token under ChaCha20-Poly1305, with one key for each user in the state directory (chosen) | Every copy works for that user, an archive is useless to others, and only the key outlives a tree |
 
-The attribute stays, for other users and for containers without that key. A command replaces the ciphertext only if its user owns the file: at first, root's `weir status` left one that the owner could not decrypt. No key is used that is inside the tree, or that another user owns or may read.
+The attribute stays, for other users and for containers without that key. A command [adds a ciphertext](../bugs/shared-leaves/second-key-replaced-ciphertext.md) only if its user owns the file: at first, root's `weir status` left one that the owner could not decrypt. No key is used that is inside the tree, or that another user owns or may read.
 
 **Left:** a copy without the attribute, for a user without the key, needs its tokens again. An archive of both the tree and the state directory has the token. So has that of an archiver that stores attributes, as `bsdtar` does by default. Archives still include the store.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model, by reading.
 
-**How it showed.** With that server stopped, `weir --timeout 3 reclone` was still waiting after 10 s. `worktree list` waited too, unless the daemon had the tree open and the kernel had its root cached.
+**How it showed.** With that server stopped, `weir --timeout 3 reclone` was still waiting after 10 s. `worktree list` waited too if the daemon had not opened the tree.
 
 **Cause.** Both looked up `.weir` through the tree's mount. Only sandboxes' servers were checked first.
 

@@ -96,6 +96,7 @@ impl CatchUp {
         let discarded_commits =
             Vec::from_iter(sandbox_commits.extract_if(.., |commit| is_discarded(commit.owner)));
         unpushed.add_lost_manifests(&sandbox_commits, &discarded_commits, old_leaf, context)?;
+        let damaged_ids = unpushed.discard_damaged_manifests(old_leaf, new_leaf, context)?;
         if !old_store.is_scoped() {
             // A later reclone must not push those that the new store shows under the leaf's token.
             let commits = discarded_commits.iter();
@@ -118,7 +119,7 @@ impl CatchUp {
                 }
             }
         }
-        let mut ids = unpushed.list_required_manifests(old_store)?;
+        let mut ids = unpushed.list_required_manifests(old_leaf)?;
         if self.cause == RecloneCause::Growth {
             ids.extend(list_recent_manifests(old_leaf, new_store)?);
         }
@@ -138,7 +139,8 @@ impl CatchUp {
             ..RetainedSet::default()
         };
         pull_until_current(new_leaf, old_leaf, &unpushed, context)?;
-        let lost_ids = fetch_retained_manifests(&retained, new_leaf, old_leaf, context)?;
+        let mut lost_ids = fetch_retained_manifests(&retained, new_leaf, old_leaf, context)?;
+        lost_ids.extend(damaged_ids);
         for (root, base, parents) in retained.merges {
             if !parents.iter().chain(&base).any(|id| lost_ids.contains(id)) {
                 fetch_merge_history(&parents, base, &Session::new(new_leaf, &root), context)?;

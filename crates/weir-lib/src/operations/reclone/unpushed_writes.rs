@@ -10,7 +10,7 @@ use weir_node::{Connectivity, LeafHandle};
 use weir_store::{Presence, ScopeRecord, Store, StoreError};
 use weir_sync::{Identity, Request, Response, SandboxCommit};
 
-use super::damaged_leaf::push_surviving_writes;
+use super::damaged_leaf::{is_commit_lost, push_surviving_writes};
 use crate::{ApiResult, Context, DEFAULT_TIMEOUT, Leaf};
 
 #[derive(Default)]
@@ -20,7 +20,8 @@ pub(super) struct UnpushedWrites {
     manifest_ids: BTreeSet<Id>,
     /// The manifests that are in no outbox, and that the hub lacks.
     lost_ids: BTreeSet<Id>,
-    /// The commits of removed trees that the hub of a full leaf lacks. Only those that are also in `lost_ids` are copied.
+    /// The commits of removed trees that the hub of a full leaf lacks, and those that a lost frame has destroyed. Only those
+    /// that are also in `lost_ids` are copied.
     discarded_ids: BTreeSet<Id>,
 }
 
@@ -85,9 +86,6 @@ impl UnpushedWrites {
         context: &Context,
     ) -> ApiResult<()> {
         let store = leaf.node.store();
-        if leaf.has_lost_frame() {
-            return Ok(());
-        }
         let mut ids = Vec::from_iter(commits.iter().map(|commit| commit.id));
         // The leaf's own writes have passed through the hubs, or its audit sends them again.
         if self
@@ -95,7 +93,7 @@ impl UnpushedWrites {
             .iter()
             .any(|&(identity, _)| identity != Identity::LEAF)
         {
-            ids.extend(self.list_required_manifests(store)?);
+            ids.extend(self.list_required_manifests(leaf)?);
         }
         if store.is_scoped() {
             return self.add_absent_history(ids, leaf, context);
@@ -103,7 +101,7 @@ impl UnpushedWrites {
         let discarded_ids = discarded_commits.iter().map(|commit| commit.id);
         let discarded_ids = discarded_ids.filter(|&id| !leaf.is_withheld(id)).collect();
         self.discarded_ids = leaf.find_absent_manifests(discarded_ids, context)?;
-        let ancestor_ids = list_referenced_manifests(&self.discarded_ids, store)?.into_iter();
+        let ancestor_ids = list_referenced_manifests(&self.discarded_ids, leaf)?.into_iter();
         ids.extend(ancestor_ids.filter(|id| !self.discarded_ids.contains(id)));
         self.add_absent_history(ids, leaf, context)?;
         loop {
@@ -113,6 +111,24 @@ impl UnpushedWrites {
                 return Ok(());
             }
         }
+    }
+
+    /// Discards the lost manifests of which a lost frame of `old_leaf` held a part, and returns them.
+    pub(super) fn discard_damaged_manifests(
+        &mut self,
+        old_leaf: &Leaf,
+        new_leaf: &Leaf,
+        context: &Context,
+    ) -> ApiResult<BTreeSet<Id>> {
+        let mut damaged_ids = BTreeSet::new();
+        for &id in self.lost_ids.iter().filter(|_| old_leaf.has_lost_frame()) {
+            if is_commit_lost(id, old_leaf, new_leaf, context)? {
+                damaged_ids.insert(id);
+            }
+        }
+        self.lost_ids.retain(|id| !damaged_ids.contains(id));
+        self.discarded_ids.extend(&damaged_ids);
+        Ok(damaged_ids)
     }
 
     /// Returns the other manifests of `leaf` that depend on a lost or discarded one. The new store cannot push those.
@@ -132,7 +148,7 @@ impl UnpushedWrites {
             for info in store.list_timeline_after(ordinal, PAGE_SIZE)? {
                 if !ancestor_ids.contains(&info.id)
                     && !leaf.is_withheld(info.id)
-                    && (list_referenced_manifests([&info.id], store)?.iter())
+                    && (list_referenced_manifests([&info.id], leaf)?.iter())
                         .any(|id| ancestor_ids.contains(id))
                 {
                     ancestor_ids.insert(info.id);
@@ -150,11 +166,10 @@ impl UnpushedWrites {
         leaf: &Leaf,
         context: &Context,
     ) -> ApiResult<()> {
-        let store = leaf.node.store();
         while !ids.is_empty() {
             ids.retain(|&id| !self.contains(id));
             let absent_ids = leaf.find_absent_manifests(ids, context)?;
-            ids = list_referenced_manifests(&absent_ids, store)?;
+            ids = list_referenced_manifests(&absent_ids, leaf)?;
             self.lost_ids.extend(absent_ids);
         }
         Ok(())
@@ -176,8 +191,8 @@ impl UnpushedWrites {
     }
 
     /// Returns the parents and baselines that the new store must show first.
-    pub(super) fn list_required_manifests(&self, old_store: &Store) -> ApiResult<Vec<Id>> {
-        list_referenced_manifests(self.manifest_ids.iter().chain(&self.lost_ids), old_store)
+    pub(super) fn list_required_manifests(&self, old_leaf: &Leaf) -> ApiResult<Vec<Id>> {
+        list_referenced_manifests(self.manifest_ids.iter().chain(&self.lost_ids), old_leaf)
     }
 
     /// Appends the writes to the store of the closed leaf in `leaf_directory`, which has no token to push them with.
@@ -243,11 +258,16 @@ impl UnpushedWrites {
 /// Returns the parents and baselines of the manifests `ids`.
 fn list_referenced_manifests<'a>(
     ids: impl IntoIterator<Item = &'a Id>,
-    store: &Store,
+    leaf: &Leaf,
 ) -> ApiResult<Vec<Id>> {
+    let (store, has_lost_frame) = (leaf.node.store(), leaf.has_lost_frame());
     let mut referenced_ids = Vec::new();
     for &id in ids {
-        if let Some(Artifact::Manifest(manifest)) = store.read_artifact(Reference::manifest(id))? {
+        let artifact = match store.read_artifact(Reference::manifest(id)) {
+            Err(StoreError::Damaged(_)) if has_lost_frame => None,
+            result => result?,
+        };
+        if let Some(Artifact::Manifest(manifest)) = artifact {
             let header = manifest.header();
             referenced_ids.extend(header.parents.iter().chain(&header.baseline));
         }

@@ -1,22 +1,34 @@
 //! A leaf that has lost a frame of its log, and its reclone.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::{Value, json};
 
+use super::restored_hubs::{create_backup, restore_hubs};
 use super::{SCOPE, commit_file};
+use crate::identities::support::Host;
 use crate::support::{Agent, Cluster, wait_until};
 
 /// Returns the result of `write`, and a function that zeroes both copies of every frame that it appended.
 fn record_frames(agent: &Agent, write: impl FnOnce() -> String) -> (String, impl FnOnce()) {
     let store = agent.directory.join(".weir/store");
-    let paths = ["log", "summary"].map(|part| store.join(format!("0000000001.{part}")));
-    let read_files = || paths.clone().map(|path| fs::read(path).unwrap());
+    let read_files = || {
+        let paths = fs::read_dir(&store)
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        let paths = paths.filter(|path| {
+            path.extension()
+                .is_some_and(|part| part == "log" || part == "summary")
+        });
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
     let old_contents = read_files();
     let id = write();
     let new_contents = read_files();
     let destroy_frames = move || {
-        for ((path, old), new) in paths.iter().zip(old_contents).zip(new_contents) {
+        for (path, new) in &new_contents {
+            let old = old_contents.get(path).map_or(&[][..], Vec::as_slice);
             let mut content = fs::read(path).unwrap();
             for (offset, &byte) in new.iter().enumerate() {
                 if old.get(offset).copied().unwrap_or(0) != byte {
@@ -202,4 +214,34 @@ fn widening_whose_frame_is_lost_survives_the_reclone() {
     );
     agent.run_json(&["reclone"]);
     assert_eq!(agent.run_json(&["status"])["scope"].to_string(), scope);
+}
+
+#[test]
+fn reclone_keeps_a_surviving_commit_of_a_sandbox_that_restored_hubs_have_lost() {
+    for clone_options in [&[][..], &SCOPE] {
+        let Some(host) = Host::start_with(clone_options) else {
+            return;
+        };
+        let token_path = host.create_token("host", &[]);
+        let sandbox = host.add_sandbox("removed");
+        create_backup(&host.cluster);
+        let id = sandbox.commit_file("task", "kept", "--branch task --push");
+        host.remove_sandbox(&sandbox, &[]).expect_success();
+        for agent in [&host.remote, &host.leaf] {
+            agent.run_json(&["daemon", "stop"]);
+        }
+        restore_hubs(&host.cluster);
+        let (_, destroy_frames) =
+            record_frames(&host.leaf, || commit_file(&host.leaf, "lost", "1"));
+        destroy_frames();
+        (host.leaf.try_json(&["heads"])).expect_error(1, "invalid_state");
+
+        host.leaf.run_json(&["reclone"]);
+        host.leaf.run_json(&["checkout", "--force", "main"]);
+        let error = (host.leaf.try_json(&["push"])).expect_error(1, "invalid_state");
+        assert_eq!(error["unpushed"], json!([id]), "{error}");
+        host.leaf.run_json(&["push", "--token-file", &token_path]);
+        let outcome = host.remote.run(&["cat", &id, "task", "--hub=hub-1"]);
+        assert_eq!(outcome.expect_success(), "kept\n");
+    }
 }
