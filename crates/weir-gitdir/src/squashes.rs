@@ -58,11 +58,24 @@ pub(crate) fn find_committed_squash(
             squash_ids.push(id);
         }
     }
+    if squash_ids.is_empty() {
+        return Ok(None);
+    }
+    // The branches of another project share a long history, which this walks at most once.
+    let (source_ids, mut unrelated_ids) =
+        (list_fetched_commits(files)?, record.unrelated_ids.clone());
+    if refund_after(|| graph.find_bases_of_roots(source_ids.iter().copied(), &mut unrelated_ids))
+        .is_err()
+    {
+        return Ok(None);
+    }
     for squash_id in squash_ids {
-        for source_id in list_fetched_commits(files)? {
+        for &source_id in &source_ids {
+            let is_related = !unrelated_ids.contains(&source_id);
             // git cannot have merged a commit that is unreadable, as after a fetch without trees.
-            let has_changes =
-                refund_after(|| has_source_changes(graph, [parent_id, squash_id], source_id));
+            let has_changes = refund_after(|| {
+                has_source_changes(graph, [parent_id, squash_id], source_id, is_related)
+            });
             if has_changes.unwrap_or(false)
                 && let Some(id) = find_copied_commit(record, graph, source_id)?
             {
@@ -81,12 +94,14 @@ fn list_fetched_commits(files: &Files) -> io::Result<BTreeSet<ObjectId>> {
 }
 
 /// Whether the commit from `parent_id` to `child_id` makes a change that a merge of `source_id` makes to some file.
+/// `is_related` says whether that descends from a commit that weir wrote.
 fn has_source_changes(
     graph: &CommitGraph<'_>,
     [parent_id, child_id]: [ObjectId; 2],
     source_id: ObjectId,
+    is_related: bool,
 ) -> io::Result<bool> {
-    let source_bases = graph.find_bases(&[source_id])?;
+    let source_bases = graph.find_bases(is_related.then_some(source_id).as_slice())?;
     let parent_bases = graph.find_bases(&[parent_id])?;
     let base =
         (source_bases.iter()).find_map(|base| graph.find_common_ancestor(&parent_bases, base));
