@@ -14,6 +14,9 @@ The options were compared on paper.
 | Refuse the landing | A receiver may rightly replace the sender's approach |
 | **No file or hunk of the head is undone in the source** | Chosen. It is the test for [reverted landings](reverted-landings.md), follows renames, and reads no content for an untouched file. Overwriting a file with other content counts as an edit |
 
+That overwriting closes the head was questioned later, and stays. The token may land that head unchanged, which closes it, and overwrite the file in a second landing. Both orders end with the same tip, the same closed head, and the sender's
+version in the history. A rule by which some line must survive would stop no such token, and would leave a head open after each handoff that corrects a one-line change.
+
 ## The changes of a head
 
 | Option | Result |

@@ -48,6 +48,16 @@ So a supplier is recorded with the greatest time. Queries hide it, any real push
 **What stays.** If a leaf supplies a commit that it did not write, or under another of its tokens, as after a restore from a backup, the commit has no pusher. A full leaf knows the name, but a hub that believed it would let any token
 blame another. The same holds for a leaf's own acknowledged commits from before a `reclone`.
 
+Only a proof that the leaf cannot make would tell a true name from a false one. These were worked out on paper, and none was built:
+
+| Proof | What stands in the way |
+|---|---|
+| The first hub signs the name and the manifest's id with its certificate's key | The signature must travel with the batch to every full leaf. Batches reach leaves of 0.6.0 as they are, and those take a text with a further part for a name. It also costs a signature for each push, and the certificates of lost hubs must be kept |
+| A MAC of 48 bits in the count of revocations, which old leaves ignore | The hubs share no secret: each has only its own key, and leaves read all admin records |
+| The token signs its manifests | It changes their ids, so two trees no longer make the same merge. Hubs hold only a token's hash, and a restore may have lost that too |
+
+So the name is `null`, which means unknown, and the leader [treats such a commit as confined](../bugs/landing/commit-without-pusher-becomes-tip.md).
+
 ## The busiest tokens
 
 A counter for each token would give Prometheus 3,000 series on each of 12 hubs, and counters for only the current top ten would restart

@@ -28,9 +28,11 @@ pub(crate) fn has_confined_pusher(
     Ok(pusher.unix_time > 0 && membership.may_be_confined(&pusher.token_name))
 }
 
-/// A commit has no pusher if the hubs have lost it, and got it back from another leaf than its maker's.
+/// A commit has no pusher if the hubs have lost it, and got it back from another leaf than its maker's. They may
+/// have lost its token too.
 fn may_unknown_pusher_be_confined(membership: &Membership) -> bool {
-    membership.is_finalized() && membership.has_had_confined_token()
+    membership.is_finalized()
+        && (membership.has_had_confined_token() || membership.has_been_rebuilt())
 }
 
 impl Landing {

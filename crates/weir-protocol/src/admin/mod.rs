@@ -39,6 +39,9 @@ pub struct Membership {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     confined_names: BTreeSet<String>,
     min_epoch: u64,
+    /// The least of the values whose greatest is `min_epoch`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_min_epoch: Option<u64>,
     #[serde(default)]
     finalized_release: Release,
     /// The addresses in this node's configuration, which may be those of gateways.
@@ -88,7 +91,9 @@ impl Membership {
             }
             AdminChange::RebuildGroup { min_epoch }
             | AdminChange::RebuildAfterRemoval { min_epoch } => {
-                self.min_epoch = self.min_epoch.max(min_epoch)
+                self.min_epoch = self.min_epoch.max(min_epoch);
+                self.first_min_epoch =
+                    Some(min_epoch.min(self.first_min_epoch.unwrap_or(u64::MAX)));
             }
             AdminChange::Finalize { release } => {
                 self.finalized_release = self.finalized_release.max(release);
@@ -118,6 +123,9 @@ impl Membership {
             self.apply_change(AdminChange::AddToken(token.clone()));
         }
         self.revoked_tokens.extend(&other.revoked_tokens);
+        if let Some(min_epoch) = other.first_min_epoch {
+            self.apply_change(AdminChange::RebuildGroup { min_epoch });
+        }
         self.min_epoch = self.min_epoch.max(other.min_epoch);
         self.finalized_release = self.finalized_release.max(other.finalized_release);
     }
@@ -266,6 +274,12 @@ impl Membership {
     /// Whether a token named `name` may have limits. Those of an issued one are known only while it is presented.
     pub fn may_be_confined(&self, name: &str) -> bool {
         name.contains(ISSUER_SEPARATOR) || self.confined_names.contains(name)
+    }
+
+    /// Whether an operator has started a second group, as after a restore, which may have lost tokens.
+    pub fn has_been_rebuilt(&self) -> bool {
+        self.first_min_epoch
+            .is_some_and(|min_epoch| min_epoch < self.min_epoch)
     }
 
     /// Whether any token, valid or not, has limits or can issue tokens.

@@ -2,8 +2,8 @@
 
 use super::Fixture;
 use crate::backups::{create_backup, restore_cluster};
-use crate::landing::{commit_task, land_task, list_main_files};
-use crate::support::{Agent, collect_field, get_string, wait_until};
+use crate::landing::{commit_task, land_task, list_main_files, start_repository};
+use crate::support::{Agent, Cluster, collect_field, get_string, wait_until};
 
 fn clone_confined(fixture: &Fixture, options: &[&str]) -> Agent {
     let options = [&["--branch", "bob/*"], options].concat();
@@ -96,11 +96,29 @@ fn path_limits_cover_a_change_that_was_made_in_a_merge() {
 #[test]
 fn commit_that_has_lost_its_pusher_in_a_restore_does_not_enter_a_branch() {
     let fixture = Fixture::start(&[]);
-    let (cluster, alice) = (&fixture.cluster, &fixture.owner);
+    assert_supplied_commit_stays_a_fork(&fixture.cluster, &fixture.owner, || {
+        let secret = fixture.issue_token("writer", &["--path", "docs"]);
+        fixture.clone_with_secret("writer", &secret)
+    });
+}
+
+#[test]
+fn commit_of_the_first_confined_token_enters_no_branch_after_a_restore_has_lost_both() {
+    let cluster = Cluster::start(2);
+    assert_supplied_commit_stays_a_fork(&cluster, &start_repository(&cluster), || {
+        cluster.clone_with_token("writer", &["--path", "docs"])
+    });
+}
+
+/// `clone_writer` runs after the backup, and returns an agent whose token is confined to `docs`.
+fn assert_supplied_commit_stays_a_fork(
+    cluster: &Cluster,
+    alice: &Agent,
+    clone_writer: impl FnOnce() -> Agent,
+) {
     let base = commit_task(alice, "release", "src/main.c", "int release;\n");
     create_backup(cluster).expect_success();
-    let secret = fixture.issue_token("writer", &["--path", "docs"]);
-    let writer = fixture.clone_with_secret("writer", &secret);
+    let writer = clone_writer();
     writer.run_json(&["checkout", &base]);
     writer.write_file("src/main.c", "int forbidden;\n");
     let head = writer.commit_and_push("Outside docs");
