@@ -42,9 +42,37 @@ An earlier trial that made every change which bases share a conflict left 1 wron
 That storm took 8 s with the old rule, and 12 to 19 s with three levels (single runs on a loaded machine, development build). Without common changes, a merge in the last of 200 rounds of 64 agents took 34 and 35 ms before, and 35 and 36 ms with 8 levels (two topologies, one run each).
 A file with `merge=union` keeps the replay's result at the last level, since a union from an unknown base would repeat lines.
 
+## Checking the result against the heads' edits
+
+Even "never replay" is wrong at times, as git is: the texts do not say which of two equal changes a revert undid. So no virtual base is right for every order in which the heads have merged their bases.
+But in a wrong merge, the head that wins has written nothing to that line since the bases, and the other has. Replaying either head's own edits on the other then gives the same text, which the merge does not.
+
+| Rule, for a file on which bases and heads differ | Wrong | Conflicts | Histories |
+|---|---|---|---|
+| No check | 7 | 1 | 20,000 |
+| Both replays agree, and differ from the merge: a conflict | 0 | 5 | 100 |
+| The same, but take the replays' text | Over 30 | | Stopped after about 2,200 |
+| A conflict, only if the replays change no line on which the heads agree | 0 | 1 | 2,000 |
+| The same, but take the replays' text | 0 | 0 | 2,000 |
+| A conflict, only if building the base met a repeated change | Missed the first wrong merge | | |
+| A conflict, only if building the base met that, or had to replay or recurse | 1 | 8 | 20,000 |
+| **A conflict, for heads within 1,024 generations of their bases (chosen)** | **0** | **8** | 20,000 |
+| No check, on seeds that had no part in the choice | 7 | 1 | 20,000 |
+| **The chosen rule, on those** | **2** | **6** | 20,000 |
+
+We first took the false conflicts of the second row for consequences of earlier conflicts. The third row showed that the replays themselves were wrong: both repeated an edit that each head's merges had undone.
+Taking their text would need no conflict, but among repeated lines a replay can misplace an edit, and a conflict is never a wrong answer.
+
+The check added no conflict to the 6,464 merges of Flask and pytest, of which only 3 have several bases, nor to 28,800 merges of repetitive text. A merge in the last of 200 rounds of 16 agents took 2.0 and 1.9 ms before, and 2.9 and 5.9 ms with it
+(alternated, in a development build on a loaded machine). Larger storms were not timed.
+
+The leader makes the check once, in the job that prepares the merge, and keeps the result for later tips. So a landing with several bases waits until the tip is stored, and uses one of the jobs for long work.
+The first version skipped it if a landing added the second base after that job; the leader now prepares such a merge again.
+
 ## Still open
 
-Even "never replay" is wrong at times, as git is: the texts do not say which of two equal changes a revert undid. `merge_of_three_bases_keeps_a_change_that_was_repeated_and_reverted` is an expected failure.
+Where a head's own merge has undone its edit, the replays differ, and the check decides nothing. `merge_keeps_a_repeated_and_reverted_change_although_the_replays_of_its_heads_differ` is an expected failure.
+There is no check for older bases, a renamed file, more than two heads, bases that are merged recursively, or commits that a scoped leaf lacks.
 
 **Tried and undone:** at every level, replay the bases from each side, and take the base as unknown if a replay repeated a change and two replays differ. That is what a change that two sides made and one reverted looks like.
 On 400 histories (seeds from 0 and from 10,000) 177 of 6,383 merges then conflicted, and 2 were still wrong, against 3 before. So the wrong merges do not all pass through such bases.

@@ -70,6 +70,17 @@ pub(crate) enum SlowWork {
     Merge { tip: Tree, bases: Vec<Id> },
 }
 
+impl SlowWork {
+    /// Returns the tip whose history the work reads, and which must be visible first. A merge on several bases compares
+    /// its result with the commits of both sides.
+    pub(crate) fn get_required_tip(&self) -> Option<Id> {
+        match self {
+            Self::Search { tip } => Some(*tip),
+            Self::Merge { tip, bases } => tip.id().filter(|_| bases.len() > 1),
+        }
+    }
+}
+
 impl Landing {
     pub(crate) fn new(
         number: u64,
@@ -116,7 +127,7 @@ impl Landing {
 
     /// Whether `work` may take seconds.
     pub(crate) fn is_long_work(&self, work: &SlowWork) -> bool {
-        self.is_large || matches!(work, SlowWork::Search { .. })
+        self.is_large || work.get_required_tip().is_some()
     }
 
     /// Does `work`, and keeps its result or its error for the next turn in the queue. A merge that turns out to be
@@ -159,10 +170,15 @@ impl Landing {
         bases: &[Id],
     ) -> Result<(), LandingError> {
         let source = SourceTree::load(history, self.source, bases[0])?;
+        // Only the stored tree has a history. The cache keeps what that shows for the merges with later tips.
+        let source_tree = match bases {
+            [_] => source.tree.clone(),
+            _ => history.load_tree(self.source)?,
+        };
         let request = PathMergeRequest {
             bases,
             tip: &tip,
-            source: &source.tree,
+            source: &source_tree,
         };
         let merge = history.merge_paths(request, &mut self.cache)?;
         self.prepared_merge = Some(PreparedMerge {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use weir_format::limits::{MAX_BLOB_BYTES, MAX_MERGE_THREAD_COUNT, MAX_TEXT_MERGE_BYTES};
 use weir_format::{Artifact, Id, Kind, Record, Reference};
@@ -35,6 +35,8 @@ pub struct MergeCache {
     attribute_rules: HashMap<AttributeFiles, AttributeRules>,
     /// The encoded form of merged content.
     records: HashMap<Reference, Vec<Record>>,
+    /// Each set of merge bases and path whose virtual base the edits of the heads have contradicted.
+    contradicted_bases: HashSet<(Vec<Id>, Vec<u8>)>,
 }
 
 /// The inputs of a line merge. Without a base, the base is empty.
@@ -77,6 +79,10 @@ pub(super) struct ContentMerger<'a> {
 }
 
 impl<'a> ContentMerger<'a> {
+    pub(super) fn contradicted_bases(&mut self) -> &mut HashSet<(Vec<Id>, Vec<u8>)> {
+        &mut self.cache.contradicted_bases
+    }
+
     pub(super) fn new(
         history: &'a History,
         cache: &'a mut MergeCache,

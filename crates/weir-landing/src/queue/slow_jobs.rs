@@ -39,8 +39,8 @@ impl Queue {
             && self.slow_job_count < MAX_SLOW_JOB_COUNT
             && let Some((_, work)) = self.long_landings.get(index)
         {
-            if let SlowWork::Search { tip } = work
-                && !host.is_visible(*tip)?
+            if let Some(tip) = work.get_required_tip()
+                && !host.is_visible(tip)?
             {
                 index += 1;
                 continue;

@@ -299,3 +299,23 @@ fn invalid_requests_are_refused_and_change_nothing() {
     fixture.land_cleanly(task);
     assert_eq!(fixture.list_paths("main"), ["a", "base"]);
 }
+
+#[test]
+fn edit_that_equals_the_virtual_base_conflicts_instead_of_being_dropped() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "old\n")]);
+    let [change, repeat] =
+        ["change", "repeat"].map(|name| fixture.commit(name, &[root], &[("file", "new\n")]));
+    let revert = fixture.commit("change", &[change], &[("file", "old\n")]);
+    // Each task merges the revert last, and so has no change. The merge of their bases has it.
+    let [idle, task] = ["idle", "task"].map(|name| {
+        let merge = fixture.commit(name, &[change, repeat], &[]);
+        fixture.commit(name, &[merge, revert], &[("file", "old\n")])
+    });
+    let edit = fixture.commit("task", &[task], &[("file", "new\n")]);
+    // The edit gets its second base while it is queued, from a tip that is not stored yet.
+    fixture.submit(idle, "main");
+    let ticket = fixture.submit(edit, "main");
+    fixture.run_until_idle();
+    let outcome = fixture.get_outcome(ticket);
+    assert!(outcome.find_conflicts().is_some(), "{outcome:?}");
+}
