@@ -8,7 +8,7 @@
 
 **Fix.** Each directory that gets a link is synced. If that or the link fails, a command that has written a manifest waits for the hubs' acknowledgement, and without one fails and names the commit.
 
-**Left.** With a read-only `.git` the command gives a notice and succeeds. An agent's own sandbox often has no network either, and could otherwise never commit.
+**A wrong guess.** A read-only `.git` first got only a notice, so that an agent's own sandbox could still commit. A trial showed that such a commit fails earlier anyway, and the exception was deleted.
 
 **Cost.** Up to five fsyncs of directories for a commit that is unacknowledged when its command ends, if the leaf had no links. None for `commit --push`. Not timed.
 

@@ -8,7 +8,9 @@
 
 **Fix.** The new mount [gets a replacement for each](../../design/replacing-a-dead-mount.md#the-mounts-below-it) before it is attached: a copy, or else a dead mount. The new server then starts those of the nested trees.
 
-**Left.** A dead mount has no mount points, so a tree in a nested tree still shows an empty directory until its next command. A copy is private, and gets no propagation.
+A dead mount can have no mount points, so a nested tree's new server finds the trees below it by their `.weir/mount`. That also mounts one which was unmounted before.
+
+**Left.** A copy is private, and gets no propagation. Other mounts below a nested tree are still detached.
 
 **Cost.** One more reading of the mount table at a replacement, and one `fstatfs` a second in each server. Not timed.
 

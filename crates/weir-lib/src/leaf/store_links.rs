@@ -11,8 +11,6 @@ use std::os::unix::fs::{DirEntryExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use rustix::fs::Access;
-use rustix::io::Errno;
 use weir_format::Id;
 use weir_gitdir::GitDirectory;
 use weir_node::{
@@ -78,12 +76,6 @@ pub(crate) fn confirm_unlinked_commit(
     let message = format!(
         "{id:.12} is committed, but `git clean -ffdx` would delete it, since the links to the store have failed: {link_error}"
     );
-    // An agent's own sandbox often has neither a writable `.git` nor a network, and must still commit.
-    let git_directory = leaf.segment_links.leaf_directory.with_file_name(".git");
-    if rustix::fs::access(&git_directory, Access::WRITE_OK) == Err(Errno::ROFS) {
-        context.report_notice(&message);
-        return Ok(());
-    }
     if leaf.connectivity != Connectivity::Offline && leaf.push_manifest(id, context).is_ok() {
         return Ok(());
     }

@@ -153,7 +153,7 @@ pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
         if is_tree_attached(directory)? {
             return Err(io::Error::other("another tree is mounted there"));
         }
-        let submounts = Submount::list(open_dead_mount(directory)?.as_ref())?;
+        let submounts = Submount::list(open_dead_mount(directory)?.as_ref(), Vec::new)?;
         // A running sandbox must never see the files without `.weir` and `.git`.
         let staging_path = root.join(STAGING_DIRECTORY);
         let staged = StagedMount::prepare(&staging_path)?;

@@ -55,6 +55,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fuser::{BackgroundSession, Notifier, Session, SessionACL};
+use rustix::fs::{AtFlags, statat};
+use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
@@ -197,7 +199,17 @@ impl MountServer {
         }
         let dead_mount = open_dead_mount(root).at_path("open", root)?;
         let source = succession::format_source(dead_mount.as_ref());
-        let submounts = Submount::list(dead_mount.as_ref()).at_path("list the mounts in", root)?;
+        let list_mounted_trees = || {
+            // No server may run on a state that a sandbox has written.
+            match statat(&shared.directory, "../public", AtFlags::SYMLINK_NOFOLLOW) {
+                Err(Errno::NOENT) => {
+                    submounts::list_mounted_trees(&shared.volume.state.lock().table)
+                }
+                _ => Vec::new(),
+            }
+        };
+        let submounts = Submount::list(dead_mount.as_ref(), list_mounted_trees)
+            .at_path("list the mounts in", root)?;
         let nested_trees = submounts.iter().filter(|mount| mount.is_nested_tree());
         let nested_roots = Vec::from_iter(nested_trees.map(|mount| root.join(&mount.path)));
         let path = staging_path.clone();
@@ -266,8 +278,7 @@ impl MountServer {
         {
             // The state is in an outer tree's dead mount. This one stays, so that the outer one's next server finds it.
             if is_disconnected(rustix::fs::fstatfs(&shared.directory)) {
-                return Err(rustix::io::Errno::NOTCONN)
-                    .in_operation("use", MOUNT_DIRECTORY.as_bytes());
+                return Err(Errno::NOTCONN).in_operation("use", MOUNT_DIRECTORY.as_bytes());
             }
             shared.last_git_view.clear();
             volume.store.release_resources();
@@ -443,7 +454,7 @@ pub(super) fn create_state(path: &Path) -> io::Result<()> {
     let temporary_path = path.with_extension("new");
     fs::create_dir_all(temporary_path.join(BACKING_DIRECTORY))?;
     if NodeLog::create(&temporary_path, &operations)?.needs_rewrite() {
-        return Err(rustix::io::Errno::IO.into());
+        return Err(Errno::IO.into());
     }
     fs::rename(temporary_path, path)?;
     sync_directory(metadata_directory)

@@ -1,9 +1,11 @@
 //! Gives a new mount the mounts that are below the dead one, which are detached with that
 //! (journal/design/replacing-a-dead-mount.md).
 
+use std::ffi::OsString;
 use std::fs;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
@@ -15,7 +17,9 @@ use super::backing::get_descriptor_path;
 use super::mounting::{
     FILE_SYSTEM_TYPE, MOUNT_TABLE_PATH, create_dead_mount, read_mount_id, run_isolated,
 };
+use super::nodes::{NodeTable, ROOT};
 use super::succession::format_source;
+use crate::mount::MOUNT_DIRECTORY;
 use crate::mount::export::make_mounts_private;
 
 /// The type of the disconnected mount that replaces one which could not be copied.
@@ -39,14 +43,25 @@ enum Replacement {
 }
 
 impl Submount {
-    /// Lists those of `dead_mount`, apart from `.weir` and `.git`.
-    pub(in crate::mount) fn list(dead_mount: Option<&OwnedFd>) -> io::Result<Vec<Self>> {
+    /// Lists those of `dead_mount`, apart from `.weir` and `.git`. The dead mount of a [`Replacement::NestedTree`] has
+    /// none, and gets the paths that `list_mounted_trees` returns.
+    pub(in crate::mount) fn list(
+        dead_mount: Option<&OwnedFd>,
+        list_mounted_trees: impl FnOnce() -> Vec<PathBuf>,
+    ) -> io::Result<Vec<Self>> {
         let Some(dead_mount) = dead_mount else {
             return Ok(Vec::new());
         };
         let table = MountTable::parse(&fs::read(MOUNT_TABLE_PATH)?);
         let table = table.ok_or(io::ErrorKind::InvalidData)?;
         let mut submounts = table.list_submounts(read_mount_id(dead_mount)?);
+        if submounts.is_empty() {
+            let trees = list_mounted_trees().into_iter().map(|path| Self {
+                path,
+                replacement: Replacement::NestedTree(format_source(None::<&OwnedFd>)),
+            });
+            return Ok(trees.collect());
+        }
         submounts.retain(|mount| mount.path != METADATA_DIRECTORY && mount.path != ".git");
         let submounts = submounts.into_iter().map(|mount| {
             let root = open_below(dead_mount, mount.path);
@@ -98,6 +113,17 @@ impl Submount {
             create_dead_mount((&source, file_system_type), &get_descriptor_path(&target))
         })
     }
+}
+
+/// Lists the directories of `table`, below its root, that have the state of a mounted tree.
+pub(super) fn list_mounted_trees(table: &NodeTable) -> Vec<PathBuf> {
+    let mut ids = table.list_parents_of(METADATA_DIRECTORY.as_bytes());
+    let find_state = |id| {
+        (MOUNT_DIRECTORY.split('/')).try_fold(id, |id, name| table.find_child(id, name.as_bytes()))
+    };
+    ids.retain(|&id| id != ROOT && find_state(id).is_some());
+    let paths = ids.into_iter().filter_map(|id| table.find_path(id));
+    Vec::from_iter(paths.map(|path| OsString::from_vec(path).into()))
 }
 
 fn open_below(root: &OwnedFd, path: &Path) -> io::Result<OwnedFd> {

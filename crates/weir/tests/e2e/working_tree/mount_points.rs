@@ -203,6 +203,16 @@ pub fn assert_git_directory_is_plain(agent: &Agent) {
 
 #[test]
 fn nested_tree_stays_mounted_when_the_server_of_the_outer_one_is_replaced() {
+    replace_server_above(&["nested"]);
+}
+
+#[test]
+fn tree_in_a_nested_tree_stays_mounted_when_the_outermost_server_is_replaced() {
+    replace_server_above(&["nested", "nested/nested"]);
+}
+
+/// Adds trees at `paths` in a mounted one, and checks the last of them through kills of that one's server.
+fn replace_server_above(paths: &[&str]) {
     if !can_mount_trees() {
         return;
     }
@@ -212,8 +222,10 @@ fn nested_tree_stays_mounted_when_the_server_of_the_outer_one_is_replaced() {
     leaf.commit_and_push("Start");
     leaf.run_json(&["worktree", "add", "../outer", "--mount"]);
     let outer = Agent::new(cluster.get_root().join("outer"), "outer");
-    outer.run_json(&["worktree", "add", "nested", "--mount"]);
-    let nested = Agent::new(outer.directory.join("nested"), "nested");
+    for path in paths {
+        outer.run_json(&["worktree", "add", path, "--mount"]);
+    }
+    let nested = Agent::new(outer.directory.join(paths.last().unwrap()), "nested");
     nested.write_file("edit", "kept");
     let path = nested.directory.join("edit");
     let is_absent = AtomicBool::new(false);
@@ -241,8 +253,8 @@ fn nested_tree_stays_mounted_when_the_server_of_the_outer_one_is_replaced() {
             outer.run_json(&["status"]);
         }
     });
-    for path in ["../outer/nested", "../outer"] {
-        leaf.try_json(&["worktree", "remove", "--force", path]);
+    for path in paths.iter().rev().chain(&[""]) {
+        leaf.try_json(&["worktree", "remove", "--force", &format!("../outer/{path}")]);
     }
     assert!(!is_absent.into_inner(), "the mount point was shown");
 }
