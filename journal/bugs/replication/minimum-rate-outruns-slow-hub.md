@@ -54,14 +54,24 @@ Two testers (models) in turn broke it on real hubs. No data was lost. The causes
 **Why it failed.** The hub judged itself by reports that wait behind the very batches that it lacks. So it could tell neither its own lag from a peer's, nor a working peer from a paused one.
 The rule stopped healthy hubs, which 0.6.0 never does, and often left the slow one serving. The peers know of the lag at once. A third attempt needs a way for them to say so that no batch delays.
 
+## Later slow flushes are large too
+
+A third attempt limits no push and stops no hub. With 120 MB of pushes during a flush of 25 s, the second flush took 64 MiB, but the third only 16 again.
+Flushes now stay large while each is within 10% of the small one that began the series, which shows that the size is not the cause.
+That left 74 of 480 manifests missing: the third flush started before the credit of the second had brought the rest. So it now waits 250 ms, and none is missing.
+
+**Cost.** 250 ms for each such flush of over 5 s. A load that exceeds two flushes of 64 MiB still misses the 60 s. This was measured only in virtual time.
+
 ## Left
 
-As in 0.6.0, a hub that is slower than the minimum rate keeps serving, and can miss the 60 s. So can one under heavy load during its first slow flush, or whose flushes take over 30 s.
+As in 0.6.0, a hub that is slower than the minimum rate keeps serving, and can miss the 60 s. So can one that gets over 128 MiB during its first slow flush, or whose flushes take over 30 s.
 A hub that is slow while it recovers can miss them too. It answers no query meanwhile, and [limiting pushes for it](slow-hub-falls-behind-without-limit.md) slows the cluster for the whole copy.
+
+Only a limit on pushes can fix the first and the last case, since the hub cannot store the offered bytes in the time: its backlog is the difference of two rates. Passing tests forbid that limit at the minimum rate, and for a recovering hub of about the same speed.
 
 **Tests.** `a_slow_link_leaves_the_minimum_rate_to_the_other_hubs` and `a_hung_hub_delays_no_push_under_heavy_load` failed with the first attempt. These assert convergence within 60 s, and are expected to fail:
 
 - `a_hub_that_is_slower_than_the_minimum_rate_converges`
-- `a_hub_converges_after_heavy_load_during_its_first_slow_flush`
+- `a_hub_converges_after_load_that_exceeds_two_slow_flushes`
 - `a_hub_whose_flushes_exceed_half_a_minute_converges`
 - `a_slow_hub_converges_after_load_during_its_recovery`

@@ -12,7 +12,7 @@ So the window of a peer that reports a stalled flush, and still reads promptly, 
 **Cost.** A hub with such a disk now slows the cluster's pushes. If it then hangs, the limit lasts for twice its longest recent flush, at most 60 s. A stalled hub holds up to 24 MiB of each peer's small batches in memory, instead of 4.
 
 **Left.** During its first slow flush a hub cannot be told from a hung one, which must delay no push, so a higher load can still leave too large a backlog.
-`a_hub_converges_after_heavy_load_during_its_first_slow_flush` is expected to fail. It still failed with a window of 96 MiB for a stalled peer, which was undone: a higher load exceeds any window, and a hung hub would hold it all in memory.
+`a_hub_converges_after_load_that_exceeds_two_slow_flushes` is expected to fail. A test with less load still failed with a window of 96 MiB for a stalled peer, which was undone: a higher load exceeds any window, and a hung hub would hold it all in memory.
 With flushes over 30 s no limit helps: the last push waits for the running flush and then its own. `a_hub_whose_flushes_exceed_half_a_minute_converges` is expected to fail.
 
 **Tests.** `a_hub_whose_flushes_exceed_the_stall_timeout_converges`, `the_limit_ends_when_a_hub_with_slow_flushes_hangs` and `a_hub_stores_the_backlog_of_one_slow_flush_in_few_flushes` failed before.

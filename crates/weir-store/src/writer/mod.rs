@@ -55,6 +55,8 @@ pub struct StoreWriter {
     flush_bytes: usize,
     /// See [`Self::report_slow_flush`].
     is_next_flush_enlarged: bool,
+    /// The duration of the small flush with which the current series of enlarged ones began.
+    small_flush_duration: Option<Duration>,
     /// The last sequence number of each stream, and the last log position, with the staged entries.
     last_sequences: VersionVector,
     last_position: LogPosition,
@@ -219,10 +221,17 @@ impl StoreWriter {
         Ok(self.stage_entry(Entry::Scope(record), 0, Vec::new()))
     }
 
-    /// Says that the last flush took seconds. If it was small, the next may take all that has been staged meanwhile,
-    /// since each further flush would take as long.
-    pub fn report_slow_flush(&mut self) {
-        self.is_next_flush_enlarged = self.flush_bytes < MAX_LATENCY_BOUND_FLUSH_BYTES;
+    /// Says that the last flush took `duration`, which is seconds. If it was small, or about as fast as the small one
+    /// before it, the next may take all that has been staged meanwhile, since each further flush would take as long.
+    /// Returns whether a large flush has shown that.
+    pub fn report_slow_flush(&mut self, duration: Duration) -> bool {
+        let is_small = self.flush_bytes < MAX_LATENCY_BOUND_FLUSH_BYTES;
+        if is_small {
+            self.small_flush_duration = Some(duration);
+        }
+        self.is_next_flush_enlarged =
+            (self.small_flush_duration).is_some_and(|small| duration.abs_diff(small) <= small / 10);
+        self.is_next_flush_enlarged && !is_small
     }
 
     /// Returns the job that makes staged entries durable, unless there are none or a flush is running.
@@ -234,6 +243,7 @@ impl StoreWriter {
             let multiple = if std::mem::take(&mut self.is_next_flush_enlarged) {
                 SLOW_DISK_FLUSH_MULTIPLE
             } else {
+                self.small_flush_duration = None;
                 1
             };
             let (mut frame_bytes, mut record_count) = (0, 0);

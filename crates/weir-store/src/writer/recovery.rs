@@ -202,6 +202,7 @@ impl StoreWriter {
             staged_bytes: 0,
             flush_bytes: 0,
             is_next_flush_enlarged: false,
+            small_flush_duration: None,
             last_sequences,
             last_position: cursor.position,
             notes: store.shared.state.read().checkpoint_state.notes.clone(),

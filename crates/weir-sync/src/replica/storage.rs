@@ -18,6 +18,8 @@ use crate::{ConnectionId, ErrorCode, Job, JobKind, NodeState, Response, SyncErro
 
 /// How often a flush is tried while the disk is full.
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(350);
+/// How long a flush of seconds waits for the batches that the credit of the previous one lets the senders send.
+const CREDIT_ROUND_TRIP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Storage {
     writer: StoreWriter,
@@ -32,6 +34,8 @@ pub(crate) struct Storage {
     /// The bulk bytes that wait for the next flush.
     staged_bulk_bytes: usize,
     last_flush_time: Option<Time>,
+    /// See [`CREDIT_ROUND_TRIP`].
+    min_flush_time: Time,
     /// When the first flush since the last successful one was started. A full disk ends it too.
     flush_start_time: Option<Time>,
     /// A frame that is published one poll late, so that the disk writes the next one meanwhile.
@@ -66,6 +70,7 @@ impl Storage {
             durable_position: 0,
             staged_bulk_bytes: 0,
             last_flush_time: None,
+            min_flush_time: Time::ZERO,
             flush_start_time: None,
             unpublished_frame: None,
             is_publication_due: false,
@@ -271,7 +276,8 @@ impl Storage {
             (Some(retry_time), _) => retry_time,
             (None, Some(last_time)) if !is_urgent => last_time + tuning.feed_flush_delay,
             (None, _) => now,
-        };
+        }
+        .max(self.min_flush_time);
         if due_time > now {
             return (
                 None,
@@ -307,8 +313,11 @@ impl Storage {
         );
         self.may_have_jobs = true;
         let result = self.writer.complete_flush(result);
-        if (self.flush_start_time).is_some_and(|time| now >= time + weir_consensus::STALL_TIMEOUT) {
-            self.writer.report_slow_flush();
+        let duration = self
+            .flush_start_time
+            .map_or(Duration::ZERO, |time| now - time);
+        if duration >= weir_consensus::STALL_TIMEOUT && self.writer.report_slow_flush(duration) {
+            self.min_flush_time = now + CREDIT_ROUND_TRIP;
         }
         if matches!(result, Ok(_) | Err(StoreError::DiskFull)) {
             self.flush_start_time = None;

@@ -375,9 +375,19 @@ fn a_hub_converges_after_brief_load_during_its_first_slow_flush() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hub falls behind during its first slow flush")]
 fn a_hub_converges_after_heavy_load_during_its_first_slow_flush() {
     let mut workload = load_hub_during_its_first_slow_flush(24);
+    workload.run_writers(&[], 60);
+    assert_eq!(workload.count_missing(), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hub falls behind during its first slow flush")]
+fn a_hub_converges_after_load_that_exceeds_two_slow_flushes() {
+    let mut workload = Workload::start(3, false);
+    workload.cluster = Cluster::start(4);
+    workload.cluster.network.get_node(SLOW_HUB).flush_time = seconds(25.0);
+    workload.run_writers(&["hub-a", "hub-b", "hub-d"], 24);
     workload.run_writers(&[], 60);
     let missing_count = workload.count_missing();
     workload.run_writers(&[], 300);
