@@ -30,13 +30,14 @@ Each search has three terms and one rollback, unless the row says otherwise. The
 |---|---|---|---|
 | Four | 2 | 22 million | Holds |
 | Four, with two rollbacks | 1 | 8 million | Holds |
+| Five | 1 | 39 million | Holds, after 10 minutes of CPU time |
 | Three to four; four to three | 1 | 11; 13 million | Holds |
 | Three to four | 2 | | Stopped after 100 minutes of CPU time, with no violation so far |
 | Four to five; five to four | 1 | 294; 678 million | Holds, after 28 and 88 minutes on six threads of a busy machine |
 | Five to four, with the leader removed | 1 | 357 million | Holds |
 
 The first searches with changes of voters had no symmetry reduction, and did not end within 36 minutes. Nodes that vote in the same configurations are now interchangeable, and share one slot for their reports.
-Changes of voters with two entries, and five fixed voters with three terms, have no finished search. They rest on the argument above, on partial searches and on the random schedules.
+Changes of voters with two entries have no finished search. They rest on the argument above, on partial searches and on the random schedules.
 A later attempt gave each 1,000 s on three threads of a busy machine, and found no violation: 18 million states of five voters, 29 million of three to four, and 92 million of four to three.
 
 ## What the implementation added

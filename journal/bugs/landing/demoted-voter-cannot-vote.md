@@ -26,4 +26,14 @@ The first was built, and the others were compared by reasoning.
 | B promotes C alone after a lease | It trusts clocks for P6, and A and B can no longer both restart beside a killed C |
 | B promotes C while the configuration that follows the demotion is not in its log | It looks safe, since a restart still needs C's report then. But it covers one round trip: the seed's case, and not the tester's |
 
+A second model checked the argument, and found no gap. Its further ideas fail too:
+
+| Design | What it loses |
+|---|---|
+| Tell a kill from a reset by FIN and RST | A killed process with unread data sends RST, and a proxy that drops a connection sends FIN |
+| Delay the demotion until A or B restarts | The survivor must then give a bound alone. If it was only cut off meanwhile, the other two may have landed before a rollback, which is run 2 |
+| B promotes C only after A's connection has closed too | A reset of A's connections looks the same, and run 2 then loses a landing. It makes the loss rarer, and P6 allows none |
+
+With four hubs, one reset and one death leave a majority of the voters.
+
 **Test.** `a_voter_whose_connections_were_reset_votes_when_another_dies` is expected to fail. The simulator's exemption is gone, so a sweep reports such a seed. Seed 800190110 no longer reaches the case, since the schedule has changed.

@@ -16,4 +16,23 @@ the members ends that, and fails too: no hub can show that it is current. A memb
 
 Two hubs lack data at once here, which P6's condition means to exclude. But it says "voter", and the removed hub is none, so the case is listed as a known issue.
 
+## A second reading
+
+Another model looked for a fix, and confirmed that there is none. Let T be the time of the older disks.
+
+1. At T the power fails. A, C and D start again, and B does not. They must elect a leader, and land.
+2. At T, D is cut off. C and D are removed, and A and B land. A and C are rolled back to T, B is cut off, and A, C and D start.
+
+A, C and D have the same files and get the same messages in both runs, so they land in the second too. Only a clock differs, and a power loss can last for any time.
+Dropping the two rounds is no fix: if C was the only other voter at T and has been replaced by B, the same holds for A and C, and in the first run every voter has returned.
+
+| Idea | Why it fails |
+|---|---|
+| A removal erases the hub's log or key | The older disk has both |
+| Members refuse the revoked certificate | They do. A's rollback takes the revocation with it, and A learns it again from any current member that it reaches |
+| Leaves refuse a lower tip | A new leaf, or a client of HTTP, has seen none |
+| Certificates or memberships that expire | A long power loss then needs an operator, and a shorter rollback still loses |
+
+The loss therefore needs two rolled-back machines at once, and a partition from every current member. P6 allows one hub at a time to lose data.
+
 **Tests.** `test_hubs_that_are_rolled_back_with_their_members_elect_no_leader` is expected to fail. The model's checks are `quick/removed-voter` and `full/removed-voter`.
