@@ -307,6 +307,7 @@ impl OrderingMessage {
             | Self::DurableVector { .. }
             | Self::Lineage { .. } => Capabilities::NONE,
             Self::LinkProbe { .. } | Self::LinkAnswer { .. } => Capabilities::RELEASE_0_6,
+            Self::QueryBranchVector { .. } => Capabilities::RELEASE_0_7,
         }
     }
 }

@@ -7,7 +7,7 @@ use weir_format::codec::{Reader, write_varint};
 use weir_format::{FormatError, Id, VersionVector};
 
 use crate::branch::{read_branch_records, write_branch_records};
-use crate::codec::{read_error, write_error, write_list};
+use crate::codec::{read_error, read_names, write_error, write_list, write_names};
 use crate::{
     BranchRecord, BranchRequest, BranchResponse, DeferredLandingMessage, SyncError, TipPosition,
 };
@@ -57,6 +57,13 @@ pub enum OrderingMessage {
     QueryVector {
         /// A random number that the answer repeats.
         nonce: u64,
+    },
+    /// As [`Self::QueryVector`], but a hub that has no open head in any of `branches` leaves out the bulk lane.
+    QueryBranchVector {
+        /// A random number that the answer repeats.
+        nonce: u64,
+        /// The names of the branches.
+        branches: Vec<String>,
     },
     /// Answers a [`Self::QueryVector`].
     DurableVector {
@@ -165,6 +172,11 @@ impl OrderingMessage {
                 output.push(7);
                 write_varint(&mut output, *nonce);
             }
+            Self::QueryBranchVector { nonce, branches } => {
+                output.push(15);
+                write_varint(&mut output, *nonce);
+                write_names(&mut output, branches);
+            }
             Self::DurableVector { nonce, vector } => {
                 output.push(8);
                 write_varint(&mut output, *nonce);
@@ -259,6 +271,10 @@ impl OrderingMessage {
                     }),
                     _ => None,
                 },
+            },
+            15 => Self::QueryBranchVector {
+                nonce: reader.read_varint("nonce")?,
+                branches: read_names(&mut reader, "branch")?,
             },
             tag => {
                 let reason = format!("unknown value {tag}");

@@ -18,4 +18,5 @@ Sending consensus messages on the bulk connection was considered. It would not e
 
 **Left.** If C's links become slow after B was demoted, B's promotion needs C, as [any change of two voters does](demoted-voter-cannot-vote.md).
 
-**Test.** `a_restart_beside_a_voter_behind_slow_links_leaves_a_leader` restarts a follower or the leader after 0.1 to 120 s, with links of 10 kB a second.
+**Test.** `a_restart_beside_a_voter_behind_slow_links_leaves_a_leader` restarts a follower or the leader after 0.1 to 120 s, with links of 10 to 50 kB a second. It fails without either change.
+The tester's case on real hubs went at most 2.2 s without a landing, of which 2 s are its own pause.

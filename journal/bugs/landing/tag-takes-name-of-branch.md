@@ -8,7 +8,7 @@
 
 **Fix.** The leader catches up with the other hubs and checks the heads itself. A page of tags and the first protection of a branch of one of its names now exclude each other until either has committed.
 
-If two or more hubs are unreachable, the tag is created after 2 s, once the leader has all that the others hold. Refusing would stop tags while a majority is up, and a branch
+If two or more hubs are unreachable, the first tag is created after 2 s, once the leader has all that the others hold. Refusing would stop tags while a majority is up, and a branch
 that only those hubs hold is in the state of one pushed after the tag. Imports and git pushes may still keep a tag and a branch of one name, as git does.
 
 **Cost.** One round trip among the hubs for `weir tag` and `POST /v1/tags`, and a new wire message. Not measured.

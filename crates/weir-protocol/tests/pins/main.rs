@@ -84,6 +84,15 @@ fn everything_that_0_7_0_adds_keeps_its_bytes_and_requires_its_capability() {
             "{message:?}"
         );
     }
+    let messages = release_0_7::list_ordering_messages();
+    ORDERING_MESSAGES.assert_pinned(&messages, include_str!("0.7.0-ordering.txt"));
+    for message in messages {
+        let capabilities = EncodedMessage::from(&message).required_capabilities;
+        assert!(
+            capabilities.contains(Capabilities::RELEASE_0_7),
+            "{message:?}"
+        );
+    }
 }
 
 #[test]
@@ -108,6 +117,7 @@ fn every_tag_has_a_pin() {
     let ordering_messages = [
         previous::list_ordering_messages(),
         current::list_ordering_messages(),
+        release_0_7::list_ordering_messages(),
     ];
     ORDERING_MESSAGES.collect_tags(&ordering_messages.concat(), &mut tags);
     tags.assert_pinned_in(&Vec::from_iter(tags.0.keys().map(String::as_str)));

@@ -57,3 +57,10 @@ pub(crate) fn list_messages() -> Vec<Message> {
         Message::Branch(BranchMessage::MissingLedgers(Vec::new())),
     ]
 }
+
+pub(crate) fn list_ordering_messages() -> Vec<weir_protocol::OrderingMessage> {
+    vec![weir_protocol::OrderingMessage::QueryBranchVector {
+        nonce: 1,
+        branches: vec!["v1".to_owned()],
+    }]
+}

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use weir_format::{Lane, VersionVector};
-use weir_protocol::OrderingMessage;
+use weir_protocol::{Capabilities, OrderingMessage};
+use weir_store::HeadQuery;
 
+use super::BranchJobOutput;
 use super::mesh::Mesh;
+use crate::job::Output;
 use crate::replica::Replica;
 use crate::{ErrorCode, SyncError, Time};
 
@@ -23,6 +26,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct CatchUp {
     /// The tickets for the next round. The vectors of the current one may be older than their requests.
     queued_tickets: Vec<u64>,
+    /// The only branches whose open heads those tickets depend on, if they were added with one.
+    queued_branches: BTreeSet<String>,
     round: Option<Round>,
     /// Whether a round waits only for the small pushes of the hubs that answer, so that a majority suffices.
     is_partial: bool,
@@ -33,6 +38,7 @@ pub(super) struct CatchUp {
 struct Round {
     nonce: u64,
     tickets: Vec<u64>,
+    branches: Vec<String>,
     /// The first answer of each peer.
     vectors: BTreeMap<Arc<str>, VersionVector>,
     start_time: Time,
@@ -60,6 +66,13 @@ impl CatchUp {
         self.queued_tickets.push(ticket);
     }
 
+    /// Adds a ticket that needs only the open heads of `branch`, and only those of reachable hubs. Do not mix such
+    /// tickets with others.
+    pub(super) fn add_branch_ticket(&mut self, ticket: u64, branch: String) {
+        self.queued_tickets.push(ticket);
+        self.queued_branches.insert(branch);
+    }
+
     /// Adds a ticket that precedes all others of the next round.
     pub(super) fn add_ticket_first(&mut self, ticket: u64) {
         self.queued_tickets.insert(0, ticket);
@@ -80,6 +93,7 @@ impl CatchUp {
             self.round = Some(Round {
                 nonce: replica.random.random(),
                 tickets: std::mem::take(&mut self.queued_tickets),
+                branches: Vec::from_iter(std::mem::take(&mut self.queued_branches)),
                 vectors: BTreeMap::new(),
                 start_time: replica.now,
                 next_query_time: replica.now,
@@ -98,7 +112,15 @@ impl CatchUp {
             round.next_query_time = replica.now + QUERY_INTERVAL;
             let nonce = round.nonce;
             for peer in &awaited_peers {
-                mesh.send(replica, peer, OrderingMessage::QueryVector { nonce });
+                let query = if round.branches.is_empty()
+                    || mesh.lacks_capabilities(replica, peer, Capabilities::RELEASE_0_7)
+                {
+                    OrderingMessage::QueryVector { nonce }
+                } else {
+                    let branches = round.branches.clone();
+                    OrderingMessage::QueryBranchVector { nonce, branches }
+                };
+                mesh.send(replica, peer, query);
             }
         }
         let is_timed_out = replica.get_age(round.start_time) >= ROUND_TIMEOUT;
@@ -115,7 +137,14 @@ impl CatchUp {
         let is_complete = is_promoted && awaited_peers.len() <= 1;
         let has_reachable_pushes =
             is_complete || (is_promoted && awaited_peers.iter().all(is_unreachable));
-        let result = if is_complete || (self.is_partial && has_reachable_pushes) {
+        // An earlier round has waited for these hubs.
+        let is_down = |hub: &String| {
+            self.silent_hubs.contains(hub.as_str())
+                && mesh.find_responsive_route(replica, hub).is_none()
+        };
+        let needs_only_reachable_pushes =
+            self.is_partial || (!round.branches.is_empty() && awaited_peers.iter().all(is_down));
+        let result = if is_complete || (needs_only_reachable_pushes && has_reachable_pushes) {
             Ok(())
         } else if is_timed_out {
             Err(make_timeout_error(&replica.name, &awaited_peers))
@@ -131,6 +160,33 @@ impl CatchUp {
             has_reachable_pushes,
         })
     }
+}
+
+/// Starts the job that answers the [`OrderingMessage::QueryBranchVector`] of `leader`.
+pub(super) fn answer_branch_query(
+    replica: &mut Replica,
+    leader: Arc<str>,
+    nonce: u64,
+    branches: Vec<String>,
+) {
+    let mut vector = replica.storage.durable.clone();
+    replica.spawn_job(move |store| {
+        let has_no_head = |branch: &String| {
+            let query = HeadQuery {
+                branch: Some(branch),
+                open_only: true,
+                after: None,
+            };
+            (store.list_heads(query, 1)).is_ok_and(|heads| heads.is_empty())
+        };
+        if branches.iter().all(has_no_head) {
+            vector = (vector
+                .iter()
+                .filter(|(origin, _)| origin.lane() == Lane::Small))
+            .collect();
+        }
+        Output::Branch(BranchJobOutput::BranchVector(leader, nonce, vector))
+    });
 }
 
 fn make_timeout_error(leader: &str, awaited_peers: &[String]) -> SyncError {

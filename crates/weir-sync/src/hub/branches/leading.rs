@@ -110,7 +110,9 @@ pub(super) struct Leading {
     catch_up: CatchUp,
     /// Holds the delayed landings, whose sources may have been closed through other hubs.
     partial_catch_up: CatchUp,
-    /// The tickets in `catch_up` that are not landings.
+    /// Holds the tags, which may not take the name of a branch with an open head.
+    tag_catch_up: CatchUp,
+    /// The tickets in `catch_up` and `tag_catch_up` that are not landings.
     held_tasks: BTreeMap<u64, HeldTask>,
     /// The protected branches that are to get their first tips from their heads.
     held_adoptions: Vec<String>,
@@ -164,6 +166,7 @@ impl Leading {
             quorum: SourceQuorum::default(),
             catch_up: CatchUp::default(),
             partial_catch_up: CatchUp::new_partial(),
+            tag_catch_up: CatchUp::default(),
             held_tasks: BTreeMap::new(),
             held_adoptions,
             fences: Fences::new(leadership, replica.now),
@@ -280,6 +283,8 @@ impl Leading {
     pub(super) fn add_peer_vector(&mut self, hub: Arc<str>, nonce: u64, vector: VersionVector) {
         self.partial_catch_up
             .add_vector(hub.clone(), nonce, vector.clone());
+        self.tag_catch_up
+            .add_vector(hub.clone(), nonce, vector.clone());
         self.catch_up.add_vector(hub, nonce, vector);
     }
 
@@ -340,8 +345,11 @@ impl Leading {
                     self.partial_catch_up.add_ticket(ticket)
                 }
                 Ok(Continuation::Land(request)) => self.start_landing(replica, ticket, request),
-                Ok(Continuation::Record(task @ LedgerTask::CreateTag(_))) => {
-                    self.hold_task(ticket, HeldTask::CreateTag(task))
+                Ok(Continuation::Record(LedgerTask::CreateTag(tag))) => {
+                    self.tag_catch_up
+                        .add_branch_ticket(ticket, tag.name.clone());
+                    let task = HeldTask::CreateTag(LedgerTask::CreateTag(tag));
+                    self.held_tasks.insert(ticket, task);
                 }
                 Ok(Continuation::Record(task)) => self.start_ledger_task(replica, ticket, task),
                 Ok(Continuation::Answer(closing_id, outcome)) => {
@@ -353,6 +361,9 @@ impl Leading {
             }
         }
         if let Some(round) = self.partial_catch_up.poll(replica, mesh) {
+            self.release_tasks(replica, round);
+        }
+        if let Some(round) = self.tag_catch_up.poll(replica, mesh) {
             self.release_tasks(replica, round);
         }
         if let Some(round) = self.catch_up.poll(replica, mesh) {

@@ -53,6 +53,8 @@ pub(crate) enum BranchJobOutput {
     LogFlushed(FlushResult),
     /// A job of a [`Leading`], with the job's number.
     Landing(u64, weir_landing::JobOutput),
+    /// The leader that sent an [`OrderingMessage::QueryBranchVector`], its nonce, and the answer.
+    BranchVector(Arc<str>, u64, weir_format::VersionVector),
 }
 
 pub(super) struct Branches {
@@ -284,6 +286,10 @@ impl Branches {
     pub(super) fn finish_job(&mut self, replica: &mut Replica, output: BranchJobOutput) {
         match output {
             BranchJobOutput::LogFlushed(result) => self.consensus.finish_flush(replica.now, result),
+            BranchJobOutput::BranchVector(leader, nonce, vector) => {
+                let answer = OrderingMessage::DurableVector { nonce, vector };
+                self.mesh.send(replica, &leader, answer)
+            }
             BranchJobOutput::Landing(number, output) => {
                 if let Some(leading) = self.leading.as_mut().or(self.suspended.as_mut()) {
                     leading.finish_job(replica, &mut self.consensus, number, output);
@@ -464,6 +470,11 @@ impl Branches {
                     let vector = replica.storage.durable.clone();
                     let answer = OrderingMessage::DurableVector { nonce, vector };
                     self.mesh.send(replica, &sender, answer);
+                }
+            }
+            OrderingMessage::QueryBranchVector { nonce, branches } => {
+                if replica.get_state() != NodeState::Recovering {
+                    catch_up::answer_branch_query(replica, sender, nonce, branches);
                 }
             }
             OrderingMessage::DurableVector { nonce, vector } => {

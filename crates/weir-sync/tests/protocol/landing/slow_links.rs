@@ -1,6 +1,10 @@
 //! Landings while some hubs are behind links that are far slower than the pushes.
 
-use crate::support::{Cluster, make_blob, seconds};
+use weir_format::Id;
+use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
+use weir_sync::{Request, Response, SyncError};
+
+use crate::support::{Cluster, make_blob, make_manifest, seconds};
 
 fn limit_links(cluster: &mut Cluster, senders: &[&str], receivers: &[&str], byte_rate: f64) {
     for sender in senders {
@@ -11,44 +15,46 @@ fn limit_links(cluster: &mut Cluster, senders: &[&str], receivers: &[&str], byte
     }
 }
 
+/// Restarts one healthy hub, `delay_seconds` after 50 s of pushes at 100 kB a second, and lands 5 s later.
+fn check_restart(byte_rate: f64, delay_seconds: f64, restarted_hub: &str, down_seconds: f64) {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    cluster.run_for(seconds(2.0));
+    limit_links(&mut cluster, &["hub-a", "hub-b"], &["hub-c"], byte_rate);
+    for seed in 1_000_000..1_000_500 {
+        cluster.begin_hub_push("hub-a", &[make_blob(seed, 10_000)]);
+        cluster.run_for(seconds(0.1));
+    }
+    let source = cluster.push_task("hub-a", root);
+    cluster.land("hub-a", source);
+    cluster.run_for(seconds(delay_seconds));
+    cluster.network.kill(restarted_hub);
+    cluster.run_for(seconds(down_seconds));
+    cluster.start_hub(restarted_hub);
+    cluster.run_for(seconds(5.0));
+    let result = cluster.confirm_tip("hub-a");
+    assert!(
+        result.is_ok(),
+        "{byte_rate} B/s, {restarted_hub} down for {down_seconds} s after {delay_seconds} s: {result:?}"
+    );
+    let source = cluster.push_task("hub-a", root);
+    cluster.land("hub-a", source);
+}
+
 #[test]
 fn a_restart_beside_a_voter_behind_slow_links_leaves_a_leader() {
-    for (restarted_hub, down_seconds) in [
-        ("hub-b", 0.1),
-        ("hub-b", 3.0),
-        ("hub-b", 20.0),
-        ("hub-b", 120.0),
-        ("hub-a", 0.1),
-        ("hub-a", 3.0),
-        ("hub-a", 20.0),
-    ] {
-        let (mut cluster, root) = Cluster::start_with_root(3);
-        cluster.run_for(seconds(2.0));
-        limit_links(&mut cluster, &["hub-a", "hub-b"], &["hub-c"], 1e4);
-        for seed in 1_000_000..1_000_500 {
-            cluster.begin_hub_push("hub-a", &[make_blob(seed, 10_000)]);
-            cluster.run_for(seconds(0.1));
+    for (byte_rate, delay_seconds) in [(1e4, 0.0), (2.5e4, 0.0), (2.5e4, 40.0), (5e4, 0.0)] {
+        for down_seconds in [0.1, 3.0, 20.0, 120.0] {
+            for hub in ["hub-a", "hub-b"] {
+                check_restart(byte_rate, delay_seconds, hub, down_seconds);
+            }
         }
-        let source = cluster.push_task("hub-a", root);
-        cluster.land("hub-a", source);
-        cluster.network.kill(restarted_hub);
-        cluster.run_for(seconds(down_seconds));
-        cluster.start_hub(restarted_hub);
-        cluster.run_for(seconds(5.0));
-        let result = cluster.confirm_tip("hub-a");
-        assert!(
-            result.is_ok(),
-            "{restarted_hub} was down for {down_seconds} s: {result:?}"
-        );
-        let source = cluster.push_task("hub-a", root);
-        cluster.land("hub-a", source);
     }
 }
 
 const NEAR_HUBS: [&str; 3] = ["hub-a", "hub-b", "hub-c"];
 const FAR_HUBS: [&str; 2] = ["hub-d", "hub-e"];
 
-fn start_two_sites() -> (Cluster, weir_format::Id) {
+fn start_two_sites() -> (Cluster, Id) {
     let (mut cluster, root) = Cluster::start_with_root(5);
     cluster.run_for(seconds(2.0));
     limit_links(&mut cluster, &NEAR_HUBS, &FAR_HUBS, 1e5);
@@ -88,4 +94,83 @@ fn a_large_upload_delays_no_landing_of_its_hub() {
         assert!(cluster.network.now - start_time < seconds(0.5));
         cluster.run_for(seconds(1.0));
     }
+}
+
+fn create_tag(cluster: &mut Cluster, name: &str, target: Id) -> Result<TagOutcome, SyncError> {
+    let tag = Tag {
+        name: name.to_owned(),
+        target,
+        annotation: Vec::new(),
+        created_by: "writer".to_owned(),
+        time: 0,
+    };
+    match cluster.request("hub-a", Request::Branch(BranchRequest::CreateTag(tag)))? {
+        Response::Branch(BranchResponse::Tags { outcomes, .. }) => Ok(outcomes[0]),
+        response => panic!("the request ended with {response:?}"),
+    }
+}
+
+#[test]
+fn a_large_push_in_transit_delays_only_a_tag_with_the_name_of_its_branch() {
+    let (mut cluster, root) = start_two_sites();
+    let blob = make_blob(1_000_000, 3_000_000);
+    let manifest = make_manifest("large", &[root], Some(root), &[blob.reference()]);
+    let id = manifest.id;
+    cluster.push_to_hub("hub-e", &[blob, manifest]).unwrap();
+    let start_time = cluster.network.now;
+    assert_eq!(
+        create_tag(&mut cluster, "v1", root),
+        Ok(TagOutcome::Created)
+    );
+    assert!(cluster.network.now - start_time < seconds(0.5));
+    let error = create_tag(&mut cluster, "large", root).unwrap_err();
+    assert!(error.code.is_retryable(), "{error}");
+    cluster.wait_until_visible("hub-a", id);
+    assert_eq!(
+        create_tag(&mut cluster, "large", root),
+        Ok(TagOutcome::OpenBranch)
+    );
+}
+
+#[test]
+fn only_the_first_tag_waits_for_two_hubs_that_are_down() {
+    let (mut cluster, root) = Cluster::start_with_root(7);
+    cluster.network.kill("hub-f");
+    cluster.network.get_node("hub-g").is_paused = true;
+    assert_eq!(
+        create_tag(&mut cluster, "v1", root),
+        Ok(TagOutcome::Created)
+    );
+    let start_time = cluster.network.now;
+    assert_eq!(
+        create_tag(&mut cluster, "v2", root),
+        Ok(TagOutcome::Created)
+    );
+    assert!(cluster.network.now - start_time < seconds(0.1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a first landing waits for unrelated bulk data")]
+fn a_large_upload_in_transit_does_not_fail_the_first_landing_on_a_branch() {
+    let (mut cluster, root) = start_two_sites();
+    let blob = make_blob(1_000_000, 3_000_000);
+    cluster.push_to_hub("hub-e", &[blob]).unwrap();
+    let head = make_manifest("release", &[root], Some(root), &[]);
+    let head_id = head.id;
+    let make_request = || {
+        let BranchRequest::Land(mut landing) = super::make_landing_request(head_id) else {
+            unreachable!("it is a landing");
+        };
+        landing.branch = "release".to_owned();
+        Request::Branch(BranchRequest::Land(landing))
+    };
+    cluster.push_to_hub("hub-a", &[head]).unwrap();
+    let result = cluster.request("hub-a", make_request());
+    cluster.run_for(seconds(40.0));
+    let request_id = cluster.begin_request("hub-a", make_request());
+    cluster.finish_landing("hub-a", request_id);
+    assert!(
+        result.is_ok(),
+        "known issue: a first landing waits for unrelated bulk data"
+    );
 }
