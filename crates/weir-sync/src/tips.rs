@@ -50,7 +50,7 @@ impl RecordStage {
         }
     }
 
-    fn list_records(self, store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
+    pub(crate) fn list_records(self, store: &Store) -> Result<Vec<BranchRecord>, StoreError> {
         let mut values = store.list_metadata(&self.make_key(""));
         if !matches!(self, Self::Stored) {
             values.extend(store.list_metadata(COMPANION_KEY_PREFIX));

@@ -13,7 +13,7 @@ use weir_store::{
 };
 
 use crate::job::Output;
-use crate::tips::list_branch_records;
+use crate::tips::RecordStage;
 use crate::{ConnectionId, ErrorCode, Job, JobKind, NodeState, Response, SyncError, Time, Tuning};
 
 /// How often a flush is tried while the disk is full.
@@ -59,8 +59,10 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(super) fn new(writer: StoreWriter, next_scrub_time: Time) -> Self {
-        // The tip tables read the same records, and report any error.
-        let records = list_branch_records(writer.store()).unwrap_or_default();
+        // The tip tables read the same records, and report any error. A hub's stored record may be newer than the shown one.
+        let records = [RecordStage::Shown, RecordStage::Stored]
+            .map(|stage| stage.list_records(writer.store()).unwrap_or_default())
+            .concat();
         let mut storage = Self {
             staged: writer.get_staged_vector(),
             durable: writer.store().get_vector(),

@@ -265,3 +265,28 @@ fn hubs_and_full_leaves_index_each_tip_also_after_a_restart() {
     cluster.start_hub("hub-c");
     cluster.wait_until(|cluster| is_indexed(cluster, "hub-c"));
 }
+
+#[test]
+fn hub_indexes_a_tip_that_it_had_stored_and_not_shown_before_a_restart() {
+    let (mut cluster, root) = Cluster::start_with_root(3);
+    let (leader, _) = cluster.find_roles("hub-a");
+    let source = cluster.push_task(&leader, root);
+    let read_stored_record = |cluster: &Cluster| {
+        cluster
+            .get_store(&leader)
+            .get_metadata("stored-branch/main")
+    };
+    let root_record = read_stored_record(&cluster);
+    cluster.begin_landing(&leader, source);
+    cluster.wait_until(|cluster| read_stored_record(cluster) != root_record);
+    cluster.network.kill(&leader);
+    cluster.start_hub(&leader);
+    assert_ne!(read_stored_record(&cluster), root_record);
+    assert_eq!(cluster.get_shown_tip(&leader), Some(root));
+
+    cluster.wait_until(|cluster| cluster.get_shown_tip(&leader) != Some(root));
+    cluster.run_for(seconds(5.0));
+    let tip = cluster.get_shown_tip(&leader).unwrap();
+    let mainline = cluster.get_store(&leader).find_mainline(tip).unwrap();
+    assert!(mainline.is_some());
+}
