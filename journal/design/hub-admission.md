@@ -102,7 +102,7 @@ At saturation the hubs acknowledged 6,520, 6,243 and 7,353 a second, against 6,6
 
 ## Five hubs on one core
 
-[The hubs' page](../../docs/performance/ageing.md#hubs-under-load) has the table. **Most of its targets are missed.** Memory stays bounded and no answer is wrong, but landings fall to half at twice the capacity, and nearly stop when the leader dies at four times.
+[A later design](push-admission.md) has the figures, and removed most of these causes. **Most targets were missed.** Memory stays bounded and no answer is wrong, but landings fall to half at twice the capacity, and nearly stop when the leader dies at four times.
 The runs with steps used e01cad3e, as did two of the kills. The first run also counted its messages, and the third kill was profiled. Each step has only 10 to 150 handoffs, and the trees' share of the load is too small for their own waiting to relieve the hubs. So the rows of handoffs say little. Convergence was not checked.
 
 | What stands in the way | Evidence |
@@ -123,6 +123,5 @@ would save about 900. That was not built. A hub's profile at 20,000 pushes a min
 
 ## What remains
 
-- Replies that a wire client does not read are bounded for each connection, and not in sum.
 - A job's own parallel map starts threads that no class counts.
 - The leader's own jobs and its backlog of landings have [their own limits](landing-admission.md), and none on the sum of all connections.

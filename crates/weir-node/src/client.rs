@@ -199,7 +199,7 @@ impl WireSender {
 
     /// Sends encoded frames in one write.
     pub async fn send_frames(&mut self, frames: &[Bytes]) -> Result<(), NodeError> {
-        write_parts(&mut self.0, frames)
+        write_parts(&mut self.0, frames, || ())
             .await
             .with_operation(|| "send to the hub".into())
     }

@@ -93,10 +93,11 @@ fn require_data(result: io::Result<usize>) -> io::Result<usize> {
     }
 }
 
-/// Writes `parts` with as few TLS records and system calls as possible.
+/// Writes `parts` with as few TLS records and system calls as possible. It calls `record_progress` after each.
 pub(crate) async fn write_parts(
     stream: &mut (impl AsyncWrite + Unpin),
     parts: &[Bytes],
+    record_progress: impl Fn(),
 ) -> io::Result<()> {
     let mut slices: Vec<_> = parts
         .iter()
@@ -109,6 +110,7 @@ pub(crate) async fn write_parts(
             0 => return Err(io::ErrorKind::WriteZero.into()),
             length => IoSlice::advance_slices(&mut remaining, length),
         }
+        record_progress();
     }
     stream.flush().await
 }

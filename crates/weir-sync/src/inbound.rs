@@ -1,8 +1,10 @@
 //! The part of receiving a frame that runs off the state machine's thread: decoding, hashing and deduplication.
 
 use bytes::Bytes;
+use weir_consensus::MessageKind;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_REFERENCE_COUNT};
 use weir_format::{Artifact, Batch, FormatError, Kind, Record, Reference};
+use weir_protocol::OrderingMessage;
 use weir_store::gate::Lookup;
 use weir_store::{
     Presence, Priority, Store, StoreError, UnverifiedRecords, VerifiedRecords, try_without_waiting,
@@ -94,6 +96,29 @@ impl ParsedFrame {
     /// Whether it is a batch whose delta bases may be in the batches just before it.
     pub fn is_delta_batch(&self) -> bool {
         matches!(self.message, Ok(Message::Batch(_))) && self.has_deltas()
+    }
+
+    /// Whether it may overtake the earlier frames of a peer's connection, after that peer's [`Message::Synchronize`].
+    /// These are the messages by which hubs judge that others are alive. Raft's appends wait for their manifests anyway.
+    pub fn is_liveness_message(&self) -> bool {
+        let Ok(Message::Ordering(body)) = &self.message else {
+            return false;
+        };
+        match OrderingMessage::decode(body) {
+            Ok(OrderingMessage::LinkProbe { .. } | OrderingMessage::LinkAnswer { .. }) => true,
+            Ok(OrderingMessage::Consensus(payload)) => matches!(
+                weir_consensus::get_message_kind(&payload),
+                Ok(MessageKind::Heartbeat
+                    | MessageKind::HeartbeatResponse
+                    | MessageKind::AppendResponse
+                    | MessageKind::PreVoteRequest
+                    | MessageKind::PreVoteResponse
+                    | MessageKind::VoteRequest
+                    | MessageKind::VoteResponse
+                    | MessageKind::TimeoutNow)
+            ),
+            _ => false,
+        }
     }
 
     /// Whether its verification may read delta bases from the log.
@@ -304,8 +329,9 @@ fn is_complete(store: &Store, records: &VerifiedRecords) -> bool {
 
 /// Returns the answer of the hub `hub_name` to a new push on a backlogged connection.
 pub(crate) fn make_backlog_error(hub_name: &str) -> SyncError {
-    let message =
-        format!("{hub_name} is overloaded: too many landings of this connection are unanswered");
+    let message = format!(
+        "{hub_name} is overloaded: too many pushes or landings of this connection are unanswered"
+    );
     SyncError::new(crate::ErrorCode::Overloaded, message)
 }
 

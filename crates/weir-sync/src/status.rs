@@ -1,7 +1,7 @@
 //! What a state machine reports about itself.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
@@ -203,6 +203,9 @@ struct SharedFields {
     is_in_minority: AtomicBool,
     is_hub_stale: AtomicBool,
     backlogged_connections: RwLock<BTreeSet<ConnectionId>>,
+    /// While a hub sheds load, the unanswered pushes of each small-lane connection.
+    limited_push_counts: RwLock<BTreeMap<ConnectionId, Arc<AtomicUsize>>>,
+    unsent_reply_bytes: AtomicIsize,
     read_fault: RwLock<Option<String>>,
     attempts: Mutex<HashMap<Reference, FetchAttempts>>,
     identities: RwLock<HashMap<Identity, IdentityStatus>>,
@@ -333,15 +336,41 @@ impl SharedState {
         self.0.is_in_minority.store(value, Ordering::Relaxed);
     }
 
-    /// Whether the hub refuses new pushes on `connection`, because too many of its landings are unanswered.
+    /// Whether the hub refuses new pushes on `connection`, because too many of its landings or pushes are unanswered.
     pub fn is_backlogged(&self, connection: ConnectionId) -> bool {
         let connections = self.0.backlogged_connections.read();
         (connections.unwrap_or_else(PoisonError::into_inner)).contains(&connection)
+            || self.has_push_backlog(connection)
+    }
+
+    /// Whether the hub sheds load, and `connection` has as many unanswered pushes as it then may. An answer makes room
+    /// for its task's next push, so tasks that have begun end, and new ones are refused.
+    pub(crate) fn has_push_backlog(&self, connection: ConnectionId) -> bool {
+        const MAX_PUSH_COUNT: usize = 2;
+        let counts = self.0.limited_push_counts.read();
+        (counts
+            .unwrap_or_else(PoisonError::into_inner)
+            .get(&connection))
+        .is_some_and(|count| count.load(Ordering::Relaxed) >= MAX_PUSH_COUNT)
+    }
+
+    pub(crate) fn set_limited_push_counts(&self, counts: BTreeMap<ConnectionId, Arc<AtomicUsize>>) {
+        let previous = self.0.limited_push_counts.write();
+        *previous.unwrap_or_else(PoisonError::into_inner) = counts;
     }
 
     pub(crate) fn set_backlogged_connections(&self, connections: BTreeSet<ConnectionId>) {
         let previous = self.0.backlogged_connections.write();
         *previous.unwrap_or_else(PoisonError::into_inner) = connections;
+    }
+
+    /// Returns the size of the large replies to clients that are still in memory. The feed's batches are not replies.
+    pub fn get_unsent_reply_bytes(&self) -> usize {
+        self.0.unsent_reply_bytes.load(Ordering::Relaxed) as usize
+    }
+
+    pub(crate) fn add_unsent_reply_bytes(&self, change: isize) {
+        (self.0.unsent_reply_bytes).fetch_add(change, Ordering::Relaxed);
     }
 
     pub(crate) fn set_read_fault(&self, fault: Option<String>) {

@@ -1,5 +1,6 @@
 //! The events that wait for the state machine. Those of clients have a queue of their own, so that no number of clients
-//! delays a peer's heartbeat, a Raft message or a flush by more than one step.
+//! delays a peer's message or a flush by more than one step. So have the peers' heartbeats and votes, which no backlog of
+//! batches delays either.
 
 use std::collections::VecDeque;
 
@@ -15,32 +16,51 @@ const RESERVED_CLIENT_EVENT_COUNT: usize = 16;
 const MAX_CLIENT_EVENTS_PER_STEP: usize = 256;
 
 pub(super) struct EventSenders {
+    pub liveness: mpsc::UnboundedSender<Event>,
     pub internal: mpsc::UnboundedSender<Event>,
     pub client: mpsc::UnboundedSender<Event>,
 }
 
 pub(super) struct EventQueue {
+    liveness: mpsc::UnboundedReceiver<Event>,
     internal: mpsc::UnboundedReceiver<Event>,
     client: mpsc::UnboundedReceiver<Event>,
 }
 
 impl EventQueue {
     pub(super) fn new() -> (EventSenders, Self) {
+        let (liveness_sender, liveness) = mpsc::unbounded_channel();
         let (internal_sender, internal) = mpsc::unbounded_channel();
         let (client_sender, client) = mpsc::unbounded_channel();
         let senders = EventSenders {
+            liveness: liveness_sender,
             internal: internal_sender,
             client: client_sender,
         };
-        (senders, Self { internal, client })
+        (
+            senders,
+            Self {
+                liveness,
+                internal,
+                client,
+            },
+        )
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.internal.is_empty() && self.client.is_empty()
+        self.liveness.is_empty() && self.internal.is_empty() && self.client.is_empty()
+    }
+
+    /// Inserts the queued [`Event::LivenessFrame`]s before all other `events`.
+    pub(super) fn take_liveness_events(&mut self, events: &mut VecDeque<Event>) {
+        while let Ok(event) = self.liveness.try_recv() {
+            insert_liveness_event(events, event);
+        }
     }
 
     /// Adds queued events to `events`, until those make one step.
     pub(super) fn take_events(&mut self, events: &mut VecDeque<Event>) {
+        self.take_liveness_events(events);
         let count = MAX_EVENTS_PER_STEP.saturating_sub(events.len());
         events.extend(std::iter::from_fn(|| self.internal.try_recv().ok()).take(count));
         let count = (MAX_EVENTS_PER_STEP.saturating_sub(events.len()))
@@ -52,12 +72,18 @@ impl EventQueue {
     pub(super) async fn receive_events(&mut self, events: &mut VecDeque<Event>) {
         tokio::select! {
             biased;
+            Some(event) = self.liveness.recv() => insert_liveness_event(events, event),
             Some(event) = self.internal.recv() => events.push_back(event),
             Some(event) = self.client.recv() => events.push_back(event),
             else => {}
         }
         self.take_events(events);
     }
+}
+
+fn insert_liveness_event(events: &mut VecDeque<Event>, event: Event) {
+    let index = events.partition_point(|event| matches!(event, Event::LivenessFrame { .. }));
+    events.insert(index, event);
 }
 
 #[cfg(test)]

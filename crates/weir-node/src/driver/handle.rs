@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 use weir_format::limits::{MAX_CLIENT_FRAME_MEMORY_BYTES, MAX_FRAME_BYTES};
 use weir_store::Store;
 use weir_sync::{
@@ -209,6 +209,14 @@ impl DriverHandle {
             EventSource::Internal => self.0.events.internal.send(event),
             EventSource::Client => self.0.events.client.send(event),
         };
+    }
+
+    /// Sends an [`Event::LivenessFrame`], ahead of all other events.
+    pub(super) fn send_liveness_frame(&self, input: Input, permit: OwnedSemaphorePermit) {
+        let _ = (self.0.events.liveness).send(Event::LivenessFrame {
+            input,
+            _permit: permit,
+        });
     }
 
     pub(super) fn send_input(&self, input: Input) {

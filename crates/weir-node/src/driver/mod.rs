@@ -14,7 +14,9 @@ pub mod frame_memory;
 mod handle;
 mod jobs;
 pub(crate) mod peer_runtime;
+mod read_ahead;
 mod receive;
+mod reply_memory;
 mod send_queue;
 mod stall;
 mod thread;
@@ -68,6 +70,11 @@ enum Event {
         verified_time: Instant,
         permit: ReceivePermit,
     },
+    /// A peer's frame that has overtaken its others.
+    LivenessFrame {
+        input: Input,
+        _permit: tokio::sync::OwnedSemaphorePermit,
+    },
     Accepted {
         connection: ConnectionId,
         certified_hub: Option<String>,
@@ -113,6 +120,7 @@ pub(crate) fn start_driver(
         handle: handle.clone(),
         dialer: Arc::new(dialer),
         backlog_monitor: BacklogMonitor::new(),
+        next_reply_check_time: start_time,
         position_sink,
         connections: HashMap::new(),
         replies: HashMap::new(),
@@ -153,6 +161,7 @@ struct Driver<M> {
     jobs: JobRunner,
     dialer: Arc<Dialer>,
     backlog_monitor: BacklogMonitor,
+    next_reply_check_time: Instant,
     position_sink: Option<PositionSink>,
     connections: HashMap<ConnectionId, ConnectionHandle>,
     replies: HashMap<u64, Callback<Result<Response, SyncError>>>,
@@ -170,11 +179,13 @@ impl<M: StateMachine> Driver<M> {
         let mut actions = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.start_time.into()));
         loop {
+            events.take_liveness_events(&mut received);
             self.run_iteration(&mut received, &mut actions);
             self.start_writes(&events);
             // A hub publishes a frame in the poll after the one that starts the next flush. Its acknowledgements
             // must not wait for the connections' tasks and new events (journal/design/small-push-throughput.md).
             if self.machine.get_next_timeout() <= self.start_time.elapsed() {
+                events.take_liveness_events(&mut received);
                 self.run_iteration(&mut received, &mut actions);
                 self.start_writes(&events);
             }
@@ -249,6 +260,9 @@ impl<M: StateMachine> Driver<M> {
         for action in actions.drain(..) {
             self.perform_action(action);
         }
+        if is_hub && self.stop_reason.is_none() {
+            self.limit_reply_memory();
+        }
         let durable_position = self.handle.store().get_durable_position();
         if std::mem::replace(&mut self.durable_position, durable_position) != durable_position {
             // The flush may have moved a tip.
@@ -262,6 +276,21 @@ impl<M: StateMachine> Driver<M> {
         self.handle
             .metrics()
             .observe(Stage::StateMachine, iteration_start);
+    }
+
+    fn limit_reply_memory(&mut self) {
+        let unsent_bytes = self.handle.shared().get_unsent_reply_bytes();
+        if unsent_bytes <= reply_memory::PAUSE_THRESHOLD_BYTES {
+            return;
+        }
+        let now = Instant::now();
+        (self.handle.scheduler().job_threads).pause_transfers(now + reply_memory::PAUSE_DURATION);
+        if now >= self.next_reply_check_time {
+            self.next_reply_check_time = now + reply_memory::CHECK_INTERVAL;
+            let handles = self.connections.values();
+            let clients = handles.filter(|handle| handle.client.get().is_some());
+            reply_memory::evict_clients(now, unsent_bytes, clients.map(|handle| &handle.queue));
+        }
     }
 
     /// Writes the new frames on this thread for as long as it has no other work, and leaves the rest to the tasks.
@@ -301,6 +330,7 @@ impl<M: StateMachine> Driver<M> {
                 self.permits.push(permit);
                 self.apply_input(input);
             }
+            Event::LivenessFrame { input, .. } => self.apply_input(input),
             Event::Accepted {
                 connection,
                 certified_hub,

@@ -18,6 +18,7 @@ use weir_sync::{ConnectionId, Inbound, Input, JobClass, Message, ParsedFrame, Sy
 use super::connection::ClientCell;
 use super::frame_cost::estimate_request_cost;
 use super::frame_memory::{FrameReservation, STEP_TIMEOUT};
+use super::read_ahead::ReadAheadQueue;
 use super::{DriverHandle, Event, get_unix_time};
 use crate::frames::{FrameError, FrameReader};
 use crate::metrics::Stage;
@@ -25,7 +26,7 @@ use crate::metrics::Stage;
 /// The bytes of one connection that may wait for the state machine. A larger frame waits alone.
 const WINDOW_BYTES: usize = 1 << 20;
 /// What a frame counts for at least, which bounds the number of queued events too.
-const MIN_FRAME_COST_BYTES: usize = 1 << 10;
+pub(super) const MIN_FRAME_COST_BYTES: usize = 1 << 10;
 /// Frames up to this size are verified in the connection's task: in less time than two thread switches take.
 const MAX_INLINE_FRAME_BYTES: usize = 64 << 10;
 /// The same for what their records decode to: about a millisecond of work.
@@ -37,7 +38,7 @@ const MAX_GROUP_DECODED_BYTES: usize = 16 << 20;
 /// A run of frames yields after this much verification. A leaf has one thread, on which commits wait meanwhile.
 const MAX_UNINTERRUPTED_TIME: Duration = Duration::from_millis(1);
 /// How often the state machine hears that a long frame is in progress.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How often a client hears from a hub that delays its pings, and from a busy one to which it sends other frames.
 const DELAY_REPORT_INTERVALS: (Duration, Duration) =
@@ -63,12 +64,12 @@ pub(super) async fn receive_frames(
         client,
         lane: Lane::Small,
         window,
-        frames: FrameReader::new(stream),
+        is_synchronized: false,
         uninterrupted_time: Duration::ZERO,
         last_verified_time: Instant::now(),
         delay_report_time: None,
     };
-    let Err(error) = receiver.run().await;
+    let Err(error) = receiver.run(FrameReader::new(stream)).await;
     match error {
         FrameError::Io(error) => error,
         FrameError::Oversized(error) => refuse_connection(driver, connection, error).await,
@@ -88,14 +89,15 @@ async fn refuse_connection<T>(
     std::future::pending().await
 }
 
-struct Receiver<'a, R> {
+struct Receiver<'a> {
     driver: &'a DriverHandle,
     connection: ConnectionId,
     /// `None` if the other side is a hub.
     client: Option<ClientCell>,
     lane: Lane,
     window: Arc<Semaphore>,
-    frames: FrameReader<R>,
+    /// Whether the other side is a peer that has sent its [`Message::Synchronize`].
+    is_synchronized: bool,
     /// The verification time of the current run of frames, and when the last one was verified.
     uninterrupted_time: Duration,
     last_verified_time: Instant,
@@ -124,14 +126,46 @@ impl FrameGroup {
     }
 }
 
-impl<R: AsyncRead + Unpin> Receiver<'_, R> {
-    async fn run(&mut self) -> Result<Infallible, FrameError> {
-        self.receive_frames(MAX_HELLO_BYTES).await?;
+impl Receiver<'_> {
+    async fn run(
+        &mut self,
+        mut reader: FrameReader<impl AsyncRead + Unpin>,
+    ) -> Result<Infallible, FrameError> {
+        self.receive_frames(&mut reader, MAX_HELLO_BYTES).await?;
         // If the first frame is refused, the connection closes here, before any large frame is read.
         self.wait_for_state_machine().await;
-        loop {
-            self.receive_frames(MAX_FRAME_BYTES).await?;
+        while !self.is_synchronized {
+            self.receive_frames(&mut reader, MAX_FRAME_BYTES).await?;
         }
+        // That message may show that this hub runs on an old disk (I9), so nothing overtakes it.
+        self.wait_for_state_machine().await;
+        let mut queue = ReadAheadQueue::new(self.driver, self.connection, reader);
+        loop {
+            self.receive_peer_frames(&mut queue).await?;
+        }
+    }
+
+    /// As [`Self::receive_frames`], but keeps reading meanwhile.
+    async fn receive_peer_frames(
+        &mut self,
+        queue: &mut ReadAheadQueue<'_, impl AsyncRead + Unpin>,
+    ) -> Result<(), FrameError> {
+        let frame = queue.receive_frame().await?;
+        let is_grouped = frame.is_delta_batch();
+        let mut group = FrameGroup::default();
+        group.add_frame(frame);
+        if is_grouped {
+            queue.read_during(self.wait_for_state_machine()).await;
+        }
+        queue.read_arrived_frames().await;
+        while is_grouped
+            && !group.is_full()
+            && let Some(frame) =
+                queue.pop_frame_if(|frame| group.body_bytes + frame.body_bytes() <= MAX_GROUP_BYTES)
+        {
+            group.add_frame(frame);
+        }
+        Ok(queue.read_during(self.deliver_group(group, None)).await?)
     }
 
     /// Returns once the state machine has handled every frame that it was given.
@@ -140,12 +174,21 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     }
 
     /// Receives one frame and, after a batch of deltas, those that have arrived behind it.
-    async fn receive_frames(&mut self, max_body_bytes: usize) -> Result<(), FrameError> {
-        let body_length = self.frames.read_header(max_body_bytes).await?;
+    async fn receive_frames(
+        &mut self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        max_body_bytes: usize,
+    ) -> Result<(), FrameError> {
+        let body_length = reader.read_header(max_body_bytes).await?;
         let is_charged = self.client.is_some() && body_length > MAX_INLINE_FRAME_BYTES;
         let mut client_memory = is_charged.then(FrameReservation::default);
-        let frame = ParsedFrame::parse(self.read_body(body_length, &mut client_memory).await?);
+        let frame = ParsedFrame::parse(
+            self.read_body(reader, body_length, &mut client_memory)
+                .await?,
+        );
         self.admit_frame(&frame).await;
+        self.is_synchronized =
+            self.client.is_none() && matches!(frame.get_message(), Some(Message::Synchronize(_)));
         let is_grouped = self.client.is_none() && frame.is_delta_batch();
         let mut group = FrameGroup::default();
         group.add_frame(frame);
@@ -153,7 +196,7 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
         if is_grouped {
             // A base is found only once its batch is staged. Without it, the batch would be verified twice.
             self.wait_for_state_machine().await;
-            read_result = self.read_arrived_frames(&mut group, max_body_bytes).await;
+            read_result = Self::read_arrived_frames(reader, &mut group, max_body_bytes).await;
         }
         self.deliver_group(group, client_memory).await?;
         read_result
@@ -205,17 +248,17 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
 
     /// Adds the frames that can be read without waiting. A partial one stays in the reader.
     async fn read_arrived_frames(
-        &mut self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
         group: &mut FrameGroup,
         max_body_bytes: usize,
     ) -> Result<(), FrameError> {
         let mut read = pin!(async {
             while !group.is_full() {
-                let body_length = self.frames.read_header(max_body_bytes).await?;
+                let body_length = reader.read_header(max_body_bytes).await?;
                 if group.body_bytes + body_length > MAX_GROUP_BYTES {
                     break;
                 }
-                if let Some(body) = self.frames.read_body_part(body_length).await? {
+                if let Some(body) = reader.read_body_part(body_length).await? {
                     group.add_frame(ParsedFrame::parse(body));
                 }
             }
@@ -274,20 +317,18 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
 
     /// Reads once, and charges what has arrived to `reservation`.
     async fn read_charged_part(
-        &mut self,
+        &self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
         body_length: usize,
         reservation: &mut FrameReservation,
     ) -> io::Result<Option<Bytes>> {
         let memory = self.driver.client_frame_memory();
         while !memory.should_evict(reservation) {
             if let Ok(result) =
-                tokio::time::timeout(STEP_TIMEOUT / 4, self.frames.read_body_part(body_length))
-                    .await
+                tokio::time::timeout(STEP_TIMEOUT / 4, reader.read_body_part(body_length)).await
             {
                 let body = result?;
-                let received_bytes = body
-                    .as_ref()
-                    .map_or(self.frames.count_body_bytes(), Bytes::len);
+                let received_bytes = body.as_ref().map_or(reader.count_body_bytes(), Bytes::len);
                 memory.grow(reservation, received_bytes).await;
                 return Ok(body);
             }
@@ -299,15 +340,19 @@ impl<R: AsyncRead + Unpin> Receiver<'_, R> {
     }
 
     async fn read_body(
-        &mut self,
+        &self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
         body_length: usize,
         client_memory: &mut Option<FrameReservation>,
     ) -> io::Result<Bytes> {
         let mut report_time = None;
         loop {
             let body = match client_memory {
-                Some(reservation) => self.read_charged_part(body_length, reservation).await?,
-                None => self.frames.read_body_part(body_length).await?,
+                Some(reservation) => {
+                    self.read_charged_part(reader, body_length, reservation)
+                        .await?
+                }
+                None => reader.read_body_part(body_length).await?,
             };
             if let Some(body) = body {
                 return Ok(body);
@@ -378,6 +423,7 @@ async fn acquire_bytes(semaphore: &Arc<Semaphore>, byte_count: usize) -> OwnedSe
 mod tests {
     use tokio::io::AsyncWriteExt;
     use weir_format::{Artifact, Batch, Kind, Origin, Record};
+    use weir_protocol::OrderingMessage;
     use weir_store::disk::MemoryDisk;
     use weir_store::{StoreOptions, StoreWriter};
 
@@ -461,6 +507,71 @@ mod tests {
                 );
             }
         }
+    }
+
+    /// Returns a Raft message whose type has the tag `raft_tag`, and which ends with `suffix`.
+    fn make_raft_message(raft_tag: u8, suffix: &[u8]) -> OrderingMessage {
+        let fields = [3, 1, 1, 1, 0, 0, raft_tag, 1, 2, 1, 1, 1, 0, 0, 0, 0, 0];
+        let payload = [&fields, suffix].concat();
+        weir_consensus::get_message_kind(&payload).unwrap();
+        OrderingMessage::Consensus(payload.into())
+    }
+
+    /// Returns how many liveness messages and other frames a state machine gets, if it finishes the frames up to the
+    /// peer's `Synchronize` and no later one. `message` follows a backlog of batches.
+    async fn count_frames_of_stalled_machine(
+        message: OrderingMessage,
+        is_synchronized: bool,
+    ) -> [usize; 2] {
+        let (writer, _) =
+            StoreWriter::open(Arc::new(MemoryDisk::new(0)), StoreOptions::for_leaf()).unwrap();
+        let (event_senders, mut queue) = EventQueue::new();
+        let driver = DriverHandle::new(writer.store().clone(), Default::default(), event_senders);
+        let mut frames = Message::Unsubscribe.encode().to_vec();
+        if is_synchronized {
+            let state = weir_sync::PeerState {
+                state: Default::default(),
+                origins: [Origin(1 << 63), Origin(1 << 63 | 1)],
+                durable: Default::default(),
+                remembered: Default::default(),
+            };
+            Message::Synchronize(state).write_frame(&mut frames);
+        }
+        frames.extend(encode_chain(2000, 1000));
+        Message::Ordering(message.encode()).write_frame(&mut frames);
+        let stream = &frames[..];
+        let mut receive = pin!(receive_frames(
+            &driver,
+            ConnectionId::Outbound(1),
+            None,
+            stream
+        ));
+        let (mut events, mut finished_count) = (std::collections::VecDeque::new(), 0);
+        for _ in 0..1000 {
+            let _ = poll_fn(|context| Poll::Ready(receive.as_mut().poll(context))).await;
+            tokio::task::yield_now().await;
+            queue.take_events(&mut events);
+            while finished_count <= usize::from(is_synchronized) && events.pop_front().is_some() {
+                finished_count += 1;
+            }
+        }
+        let index = events.partition_point(|event| matches!(event, Event::LivenessFrame { .. }));
+        [index, events.len() - index]
+    }
+
+    #[tokio::test]
+    async fn heartbeats_votes_and_probes_overtake_the_batches_of_a_synchronized_peer() {
+        let probe = OrderingMessage::LinkProbe {
+            send_time: Duration::ZERO,
+            needs_report: false,
+        };
+        let [heartbeat, vote] = [2, 7].map(|tag| make_raft_message(tag, &[]));
+        for message in [probe.clone(), heartbeat, vote] {
+            assert_eq!(count_frames_of_stalled_machine(message, true).await, [1, 1]);
+        }
+        let append = make_raft_message(0, &[0]);
+        assert_eq!(count_frames_of_stalled_machine(append, true).await, [0, 1]);
+        assert_eq!(count_frames_of_stalled_machine(probe, false).await, [0, 1]);
     }
 
     #[test]

@@ -29,6 +29,8 @@ struct QueueState {
     parts: VecDeque<Bytes>,
     /// Includes the parts that are being written.
     queued_bytes: usize,
+    /// When the queue was last empty, or the stream took some of it.
+    progress_time: Option<Instant>,
     is_closed: bool,
     /// The task owns the writer, so that the stream closes when the task ends.
     writer: Weak<Mutex<Writer>>,
@@ -59,9 +61,29 @@ impl SendQueue {
     pub(super) fn push_frames(&self, frames: Bytes) -> usize {
         let mut state = self.0.lock();
         let previous_bytes = state.queued_bytes;
+        if previous_bytes == 0 {
+            state.progress_time = Some(Instant::now());
+        }
         state.queued_bytes += frames.len();
         state.parts.push_back(frames);
         previous_bytes
+    }
+
+    /// Returns the queued bytes, and since when the stream has taken none of them.
+    pub(super) fn get_backlog(&self) -> Option<(usize, Instant)> {
+        let state = self.0.lock();
+        Some((state.queued_bytes, state.progress_time?))
+    }
+
+    /// Frees all that is queued, and makes [`Self::send_frames`] fail with `reason`.
+    pub(super) fn abort(&self, reason: String) {
+        let writer = self.0.lock().writer.upgrade();
+        if let Some(writer) = writer {
+            *writer.lock() = Writer::Finished(Some(Err(io::Error::other(reason))));
+            let mut state = self.0.lock();
+            (state.parts, state.queued_bytes) = (VecDeque::new(), 0);
+        }
+        self.wake_task();
     }
 
     /// Writes a short queue on this thread, without blocking. The task writes whatever remains.
@@ -106,7 +128,8 @@ impl SendQueue {
         let writer = Arc::new(Mutex::new(Writer::Running(Box::pin(async move {
             while let Some(parts) = poll_fn(|_| queue.take_parts()).await {
                 let start_time = Instant::now();
-                write_parts(&mut stream, &parts).await?;
+                let record_progress = || queue.0.lock().progress_time = Some(Instant::now());
+                write_parts(&mut stream, &parts, record_progress).await?;
                 observe_write(start_time);
                 queue.0.lock().queued_bytes -= parts.iter().map(Bytes::len).sum::<usize>();
             }

@@ -59,10 +59,18 @@ struct RunningJob {
     is_blocked: bool,
 }
 
+struct QueuedJob {
+    queue_time: Instant,
+    /// Whether it is a transfer to a client, and so waits during [`JobThreads::pause_transfers`].
+    is_pausable: bool,
+    work: Work,
+}
+
 #[derive(Default)]
 struct State {
-    /// For each class, the jobs with the time at which they were queued, oldest first.
-    queues: [VecDeque<(Instant, Work)>; JobClass::ALL.len()],
+    /// For each class, oldest first.
+    queues: [VecDeque<QueuedJob>; JobClass::ALL.len()],
+    pause_end_time: Option<Instant>,
     running_jobs: Vec<RunningJob>,
     started_count: u64,
     has_monitor: bool,
@@ -84,10 +92,14 @@ impl State {
 
     /// Takes the oldest job of the first class that may start one, and counts it as running on `thread_id`.
     fn take_job(&mut self, core_count: usize, thread_id: Option<Pid>) -> Option<(u64, Work)> {
-        let class = JobClass::ALL.into_iter().find(|&class| {
-            !self.queues[class as usize].is_empty() && self.may_start_job(class, core_count)
+        let is_paused = (self.pause_end_time).is_some_and(|time| Instant::now() < time);
+        let (class, index) = JobClass::ALL.into_iter().find_map(|class| {
+            let mut jobs = self.queues[class as usize].iter();
+            let index = jobs.position(|job| !(is_paused && job.is_pausable))?;
+            self.may_start_job(class, core_count)
+                .then_some((class, index))
         })?;
-        let (_, work) = self.queues[class as usize].pop_front()?;
+        let work = self.queues[class as usize].remove(index)?.work;
         self.started_count += 1;
         self.running_jobs.push(RunningJob {
             number: self.started_count,
@@ -108,7 +120,7 @@ impl State {
 
     fn get_delay(&self, class: JobClass) -> Duration {
         let oldest = self.queues[class as usize].front();
-        oldest.map_or(Duration::ZERO, |(time, _)| time.elapsed())
+        oldest.map_or(Duration::ZERO, |job| job.queue_time.elapsed())
     }
 }
 
@@ -132,8 +144,30 @@ impl JobThreads {
         class: JobClass,
         job: impl FnOnce() + Send + 'static,
     ) {
-        self.state.lock().queues[class as usize].push_back((Instant::now(), Box::new(job)));
+        self.queue_job(class, false, Box::new(job));
+    }
+
+    /// As [`Self::spawn_job`], for a job whose output is sent to a client.
+    pub(crate) fn spawn_reply_job(
+        self: &Arc<Self>,
+        class: JobClass,
+        job: impl FnOnce() + Send + 'static,
+    ) {
+        self.queue_job(class, class == JobClass::Transfer, Box::new(job));
+    }
+
+    fn queue_job(self: &Arc<Self>, class: JobClass, is_pausable: bool, work: Work) {
+        self.state.lock().queues[class as usize].push_back(QueuedJob {
+            queue_time: Instant::now(),
+            is_pausable,
+            work,
+        });
         self.start_due_jobs();
+    }
+
+    /// Starts no transfer to a client before `end_time`.
+    pub(crate) fn pause_transfers(&self, end_time: Instant) {
+        self.state.lock().pause_end_time = Some(end_time);
     }
 
     /// Whether a new job of `class` would wait so long that it should be refused, if its client can handle that.
@@ -269,7 +303,11 @@ mod tests {
     fn count_started_jobs(core_count: usize, counts: &[(JobClass, usize)]) -> Vec<usize> {
         let mut state = State::default();
         for &(class, count) in counts {
-            let create_job = |_| (Instant::now(), Box::new(|| ()) as Work);
+            let create_job = |_| QueuedJob {
+                queue_time: Instant::now(),
+                is_pausable: false,
+                work: Box::new(|| ()),
+            };
             state.queues[class as usize].extend((0..count).map(create_job));
         }
         while state.take_job(core_count, None).is_some() {}
@@ -325,6 +363,24 @@ mod tests {
         is_finished.store(true, Ordering::Relaxed);
         assert_eq!(Vec::from_iter(receiver), Vec::from_iter(0..10));
         assert!(!threads.is_backlogged(JobClass::LongQuery));
+    }
+
+    #[tokio::test]
+    async fn a_pause_delays_only_transfers_to_clients() {
+        let (threads, (sender, receiver)) = (JobThreads::new(1), mpsc::channel());
+        threads.pause_transfers(Instant::now() + 10 * TIMEOUT);
+        let create_job = |name: &'static str| {
+            let sender = sender.clone();
+            move || sender.send(name).unwrap()
+        };
+        threads.spawn_reply_job(JobClass::Transfer, create_job("clone"));
+        threads.spawn_job(JobClass::Transfer, create_job("peer"));
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok("peer"));
+        threads.spawn_reply_job(JobClass::Fetch, create_job("fetch"));
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok("fetch"));
+        assert_eq!(threads.count_jobs().1, 1);
+        threads.pause_transfers(Instant::now());
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok("clone"));
     }
 
     #[test]

@@ -191,7 +191,7 @@ impl Client {
             let scheduler = permit.client.scheduler.upgrade();
             let run = || permit.run_job(job);
             match scheduler {
-                Some(scheduler) => scheduler.job_threads.spawn_job(class, run),
+                Some(scheduler) => scheduler.job_threads.spawn_reply_job(class, run),
                 None => drop(tokio::task::spawn_blocking(run)),
             }
         };

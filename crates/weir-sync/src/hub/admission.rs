@@ -11,7 +11,7 @@ use super::Hub;
 use super::peers::Peer;
 use super::pushes::{AdmittedPush, Caller};
 use crate::authorization::{find_refused_manifest, log_refusal};
-use crate::inbound::{PreparedPush, WirePush};
+use crate::inbound::{PreparedPush, WirePush, make_backlog_error};
 use crate::replica::Role;
 use crate::{AdminChange, ConnectionId, ErrorCode, Hello, Message, NodeState, Removal, SyncError};
 
@@ -216,6 +216,10 @@ impl Hub {
             connection: Some(id),
             request_id: push.request_id,
         };
+        let backlog_result = match self.replica.shared.has_push_backlog(id) {
+            true => Err(make_backlog_error(&self.replica.name)),
+            false => self.branches.check_backlog(&self.replica, id),
+        };
         let admitted = self.pushes.limits.register_push(
             &self.replica,
             caller,
@@ -227,7 +231,7 @@ impl Hub {
         // A push with nothing new only asks for an acknowledgement.
         let has_new_records = |prepared: &PreparedPush| !prepared.new_records.records().is_empty();
         if result.as_ref().is_ok_and(has_new_records)
-            && let Err(error) = self.branches.check_backlog(&self.replica, id)
+            && let Err(error) = backlog_result
         {
             admitted.reject(&mut self.replica, error)
         } else if let Err(error) = token.authorize(Action::Write)

@@ -3,22 +3,54 @@
 
 use std::time::Duration;
 
+use weir_format::Lane;
+
 use super::{Replica, Role};
 use crate::{Capabilities, ConnectionId, Message};
 
 /// For how long a hub counts as busy after its driver, or its message, has said so.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
+/// The least time between two unrequested [`Message::Busy`] on a connection.
+const BUSY_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 /// For how long a leaf that has found two hubs busy assumes that all are.
 const CLUSTER_BUSY_DURATION: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub(crate) fn record_backlog(&mut self) {
         self.busy_end_time = self.now + BUSY_DURATION;
+        for id in self.list_connections(|role| *role == Role::Peer) {
+            if self.connections[&id].lane == Lane::Small {
+                self.report_busy(id);
+            }
+        }
+    }
+
+    /// Notes that pushes wait because hubs are short of CPU. Peers are not told, since they would then delay more.
+    pub(crate) fn record_delayed_pushes(&mut self) {
+        self.push_delay_end_time = self.now + BUSY_DURATION;
     }
 
     /// Whether this is a hub that has more work than CPU. One whose disk fails is not merely busy.
-    pub(crate) fn is_busy(&self) -> bool {
+    pub(crate) fn is_short_of_cpu(&self) -> bool {
         self.now < self.busy_end_time && self.shared.get_read_fault().is_none()
+    }
+
+    /// Whether this hub is short of CPU, or delays pushes for hubs that are.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.now < self.busy_end_time.max(self.push_delay_end_time)
+            && self.shared.get_read_fault().is_none()
+    }
+
+    /// Sends [`Message::Busy`] on the connection `id` if this hub is, at most once in [`BUSY_REPORT_INTERVAL`].
+    pub(crate) fn report_busy(&mut self, id: ConnectionId) {
+        let is_busy = self.is_busy();
+        if let Some(connection) = self.connections.get_mut(&id)
+            && is_busy
+            && self.now >= connection.next_busy_report_time
+        {
+            connection.next_busy_report_time = self.now + BUSY_REPORT_INTERVAL;
+            self.send(id, &Message::Busy);
+        }
     }
 
     /// Tells the client `id`, whose pings may be waiting too, that this hub is alive.

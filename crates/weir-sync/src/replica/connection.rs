@@ -81,8 +81,9 @@ pub(crate) struct Connection {
     pub release: Release,
     pub last_receive_time: Time,
     liveness: Liveness,
-    /// On a leaf, until when the hub counts as busy.
+    /// Until when the hub on the other side counts as busy.
     pub(super) busy_end_time: Time,
+    pub(super) next_busy_report_time: Time,
     /// When records last arrived, or received batches were last consumed.
     pub last_data_time: Time,
     /// The durable vector that the peer has been told.
@@ -126,6 +127,7 @@ impl Connection {
             last_receive_time: now,
             liveness: Liveness::Heartbeats,
             busy_end_time: Time::ZERO,
+            next_busy_report_time: Time::ZERO,
             last_data_time: now,
             announced: VersionVector::default(),
             last_send_time: now,

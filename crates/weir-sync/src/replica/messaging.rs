@@ -12,6 +12,7 @@ use weir_store::StoreError;
 use super::batches::{EncodedBatches, read_batches};
 use super::bulk_sender::PROBED_PEER_COUNT;
 use super::publisher::{FEED_INTERVAL_PER_SUBSCRIPTION, Publisher};
+use super::reply_charge::charge_reply;
 use super::{Connection, Event, FetchPurpose, FetchRequest, Lag, Replica, Role};
 use crate::job::Output;
 use crate::{
@@ -161,15 +162,20 @@ impl Replica {
         {
             connection.record_query(self.now, message);
         }
+        let charge = |bytes| match self.connections[&id].role {
+            Role::Client { .. } => charge_reply(&self.shared, bytes),
+            _ => bytes,
+        };
         match message {
             Message::Push { .. }
             | Message::Artifacts { .. }
             | Message::AttributedArtifacts { .. }
                 if self.is_background_connection(id) =>
             {
-                self.queue_bulk_frame(id, message.encode_parts());
+                let parts = message.encode_parts().into_iter().map(charge).collect();
+                self.queue_bulk_frame(id, parts);
             }
-            _ => self.send_frames(id, message.encode()),
+            _ => self.send_frames(id, charge(message.encode())),
         }
     }
 

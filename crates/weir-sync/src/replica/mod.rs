@@ -18,6 +18,7 @@ pub(crate) mod fixture;
 mod messaging;
 mod preload;
 mod publisher;
+mod reply_charge;
 mod storage;
 mod stream_costs;
 mod visibility_waiters;
@@ -114,6 +115,8 @@ pub(crate) struct Replica {
     lag: Lag,
     /// Until when this hub counts as busy.
     busy_end_time: Time,
+    /// The same, because it delays pushes for busy hubs.
+    push_delay_end_time: Time,
     /// On a leaf, until when all hubs count as busy.
     cluster_busy_end_time: Time,
     pub storage: storage::Storage,
@@ -167,6 +170,7 @@ impl Replica {
 
             lag: Lag::None,
             busy_end_time: Time::ZERO,
+            push_delay_end_time: Time::ZERO,
             cluster_busy_end_time: Time::ZERO,
             mesh: publisher::Publisher::new(writer.get_staged_vector()),
             feed: publisher::Publisher::default(),

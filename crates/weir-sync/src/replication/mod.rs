@@ -257,7 +257,7 @@ impl Replication {
                 self.batch_repair.serve_batch_fetch(replica, id, ranges)
             }
             Message::Ping { payload } => replica.send(id, &Message::Pong { payload }),
-            Message::Busy if !replica.is_hub() && !is_client => replica.record_busy_hub(id),
+            Message::Busy if !is_client => replica.record_busy_hub(id),
             Message::Pong { payload } if !is_client => {
                 replica.bulk_sender.finish_probe(replica.now, payload)
             }

@@ -6,13 +6,13 @@ use std::process::Command;
 
 use bytes::Bytes;
 use weir_format::limits::{MAX_FRAME_BYTES, MAX_HELLO_BYTES};
-use weir_format::{Batch, Id, Lane, Origin};
+use weir_format::{Artifact, Batch, Id, Kind, Lane, Origin, Record};
 use weir_node::provision::{generate_cluster, generate_hub_config, generate_token};
 use weir_node::tls::{WIRE_PROTOCOL, build_client_config, connect_to_hub};
 use weir_node::{ClientConfig, HubConfig, NodeError, WireClient};
 use weir_sync::{Access, AdminChange, AdminKey, ErrorCode, Hello, Message, NodeState, SyncError};
 
-use crate::support::hubs::{CheckIn, ChildProcess, block_on, push_records};
+use crate::support::hubs::{CheckIn, ChildProcess, block_on, generate_bytes, push_records};
 use crate::support::{Cluster, CommandExt, TEST_TIMEOUT, build_command};
 
 fn build_hello(config: &ClientConfig) -> Hello {
@@ -241,6 +241,41 @@ fn subscriber_that_never_reads_delays_no_one() {
         last_id = Some(check_in.id.to_string());
     }
     agent.run_json(&["wait", &last_id.unwrap()]);
+}
+
+#[test]
+fn clients_that_read_no_replies_are_disconnected_once_those_exceed_the_shared_limit() {
+    let cluster = Cluster::start(2);
+    let config = cluster.load_client_config();
+    let content = generate_bytes("reply", 1_000_000).into();
+    let record = Record::from_artifact(&Artifact::parse(Kind::Blob, content).unwrap());
+    cluster.push("hub-1", std::slice::from_ref(&record), false);
+    block_on(async {
+        // They request 1,500 MB in all, and each a tenth of what one connection may leave unread.
+        let mut clients = Vec::new();
+        for index in 0..50 {
+            let name = format!("client-{index}");
+            let connection = WireClient::connect(&config, &config.hubs[0], &name, Lane::Small);
+            let (mut client, _) = connection.await.unwrap();
+            for request_id in 0..30 {
+                let references = vec![record.reference()];
+                let fetch = Message::Fetch {
+                    request_id,
+                    references,
+                };
+                client.sender.send(&fetch).await.unwrap();
+            }
+            clients.push(client);
+        }
+        let heartbeat = Message::Progress(Default::default());
+        for index in (0..clients.len()).cycle() {
+            if clients[index].sender.send(&heartbeat).await.is_err() {
+                break;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    });
+    cluster.push_check_in("hub-1", "afterwards");
 }
 
 #[test]

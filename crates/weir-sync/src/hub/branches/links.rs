@@ -74,9 +74,12 @@ impl Link {
         total / (LEADER_PROBE_COUNT as u32 - 1)
     }
 
-    /// Returns the mean delay, unless a probe was late or none has been answered.
+    /// Returns the mean delay, unless a probe was late or no recent one has been answered. A hub that resumes after a
+    /// stall has no unanswered probe, but knows nothing of that time.
     fn get_reliable_delay(&self, now: Time) -> Option<Duration> {
+        let (answered_time, _) = self.0.iter().rfind(|probe| probe.1.is_some())?;
         let is_reliable = self.0.len() >= SUCCESSOR_PROBE_COUNTS.0
+            && now - *answered_time < REPORTED_SILENCE
             && self.get_silence(now) < SUSPICIOUS_DELAY
             && self.iterate_delays(now).all(|delay| delay < REACHED_DELAY);
         is_reliable.then(|| self.iterate_delays(now).sum::<Duration>() / self.0.len() as u32)

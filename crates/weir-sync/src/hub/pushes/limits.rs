@@ -102,6 +102,18 @@ impl PushLimits {
         }
     }
 
+    /// Returns the counters of the unanswered pushes of the small lane's connections.
+    pub(super) fn list_small_lane_counts(
+        &self,
+        replica: &Replica,
+    ) -> BTreeMap<ConnectionId, Arc<AtomicUsize>> {
+        let mut counts = self.connection_counts.clone();
+        counts.retain(|id, _| {
+            (replica.connections.get(id)).is_some_and(|connection| connection.lane == Lane::Small)
+        });
+        counts
+    }
+
     /// Forgets a closed connection, and returns whether it has unanswered pushes.
     pub(super) fn remove_connection(&mut self, id: ConnectionId) -> bool {
         self.connection_counts

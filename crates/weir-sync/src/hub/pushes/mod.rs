@@ -9,7 +9,7 @@ mod throttle;
 mod unresolvable;
 mod voter_window;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ const MAX_LAGGING_PUSH_COUNT: usize = 64;
 const ADMIN_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The wait for the small lane's rate limit after which a push is rejected. The bulk lane's minimum rate bounds its wait.
 const THROTTLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The wait for a congested window after which the hub sheds load: see [`crate::SharedState::is_backlogged`].
+const SHEDDING_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Pushes {
@@ -56,6 +58,8 @@ pub(super) struct Pushes {
     /// The pushes that have passed the throttle, and are not in a batch yet.
     queues: PerLane<PushQueue>,
     pub confirmations: Confirmations,
+    /// Whether each connection may have only a few unanswered small pushes. It lasts until none waits for the throttle.
+    is_shedding: bool,
 }
 
 struct PushAwaitingBase {
@@ -318,6 +322,7 @@ impl Pushes {
                 .tick(replica, peers, lane, is_far_behind);
             self.throttles[lane].release_pushes(&mut self.queues[lane]);
         }
+        self.update_shedding(replica);
         let throttle = &mut self.throttles[Lane::Small];
         let Some(name) = throttle.limiter.get_slowest_hub().cloned() else {
             return;
@@ -331,6 +336,29 @@ impl Pushes {
             );
             admitted.reject(replica, SyncError::new(ErrorCode::Overloaded, message));
         }
+    }
+
+    /// Bounds the pushes that wait for congested voters, and tells their senders that no other hub would be faster.
+    fn update_shedding(&mut self, replica: &mut Replica) {
+        let throttle = &self.throttles[Lane::Small];
+        if !self.is_shedding && !throttle.window.is_congested() {
+            return;
+        }
+        let (mut has_pushes, mut has_late_push) = (false, false);
+        for admitted in throttle.iterate_first_pushes() {
+            has_pushes = true;
+            has_late_push |= replica.get_age(admitted.start_time) >= SHEDDING_DELAY;
+            replica.record_delayed_pushes();
+            if let Some(id) = admitted.caller.connection {
+                replica.report_busy(id);
+            }
+        }
+        self.is_shedding = has_late_push || (self.is_shedding && has_pushes);
+        let push_counts = match self.is_shedding {
+            true => self.limits.list_small_lane_counts(replica),
+            false => BTreeMap::new(),
+        };
+        replica.shared.set_limited_push_counts(push_counts);
     }
 
     /// Asks senders for the delta bases that no stream has brought, and rejects the pushes that still lack one.

@@ -27,6 +27,11 @@ impl Throttle {
         self.by_sender.values().map(VecDeque::len).sum()
     }
 
+    /// Iterates over the push that has waited longest of each sender.
+    pub(super) fn iterate_first_pushes(&self) -> impl Iterator<Item = &AdmittedPush> {
+        self.by_sender.values().map(|queue| &queue[0].0)
+    }
+
     pub(super) fn add_push(&mut self, admitted: AdmittedPush, push: PreparedPush) {
         let queue = self.by_sender.entry(admitted.sender.clone()).or_default();
         queue.push_back((admitted, push));

@@ -3,6 +3,9 @@
 //! Any two hubs acknowledge a push, but a landing waits until the leader and a majority of the voters have stored all
 //! earlier batches of its streams. So while there are landings, a hub's small stream stays about [`TARGET_DELAY`] ahead of
 //! those hubs. A hub that stores nothing does not count, so a dead, paused or hung one limits nothing.
+//!
+//! While hubs are short of CPU, the window may shrink to a few pushes, and the majority's applies without landings too
+//! (journal/design/push-admission.md).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,8 +19,12 @@ use crate::replica::Replica;
 
 /// A hub may lack as much as it has stored within this time and two round trips.
 const TARGET_DELAY: Duration = Duration::from_millis(250);
-/// The cost that it may always lack: about 170 small pushes.
+/// The cost that it may lack at any rate, unless it is congested: about 170 small pushes.
 const MIN_WINDOW_COST: u64 = 1 << 20;
+/// The same for a congested hub, which is late while it or this hub is short of CPU: about four small pushes.
+const MIN_CONGESTED_WINDOW_COST: u64 = 24 << 10;
+/// After a congestion, the minimum grows by its value divided by this in each tick. It is restored in 3 s.
+const WINDOW_GROWTH_DIVISOR: u64 = 16;
 /// For how long after a change of the tip log the window applies.
 const LANDING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A hub that has stored nothing for this long, beyond two round trips, does not count.
@@ -43,8 +50,10 @@ pub(super) struct VoterWindow {
 /// How much of this hub's small stream one voter holds.
 #[derive(Default)]
 struct VoterStream {
-    /// The stored cost at recent ticks, oldest first.
-    samples: VecDeque<(Time, u64)>,
+    /// The time, the stored cost and the appended cost at recent ticks, oldest first.
+    samples: VecDeque<(Time, u64, u64)>,
+    /// What replaces [`MIN_WINDOW_COST`] since the voter was congested.
+    reduced_min_cost: Option<u64>,
     /// When the voter last stored something, or lacked nothing.
     progress_time: Time,
     /// The cost of the whole stream at the last tick.
@@ -57,7 +66,14 @@ struct VoterStream {
 
 impl VoterStream {
     /// Returns the cost that may be appended now for this voter's sake. `None` is no limit.
-    fn update_credit(&mut self, now: Time, appended_cost: u64, stored_cost: u64) -> Option<u64> {
+    /// `is_busy` says that the voter or this hub is short of CPU.
+    fn update_credit(
+        &mut self,
+        now: Time,
+        appended_cost: u64,
+        stored_cost: u64,
+        is_busy: bool,
+    ) -> Option<u64> {
         let previous_cost = self.samples.back().map_or(stored_cost, |sample| sample.1);
         if stored_cost > previous_cost || stored_cost == appended_cost {
             self.progress_time = now;
@@ -70,11 +86,21 @@ impl VoterStream {
             self.min_round_trip = Some((now - time).min(self.min_round_trip.unwrap_or(now - time)));
         }
         let latency = 2 * self.min_round_trip.unwrap_or_default();
-        self.samples.push_back((now, stored_cost));
-        while (self.samples.get(1)).is_some_and(|&(time, _)| now - time >= TARGET_DELAY + latency) {
+        self.samples.push_back((now, stored_cost, appended_cost));
+        let is_old = |sample: &(Time, u64, u64)| now - sample.0 >= TARGET_DELAY + latency;
+        while self.samples.get(1).is_some_and(is_old) {
             self.samples.pop_front();
         }
-        let window_cost = (stored_cost.saturating_sub(self.samples[0].1)).max(MIN_WINDOW_COST);
+        let oldest = &self.samples[0];
+        self.reduced_min_cost = if is_busy && is_old(oldest) && stored_cost < oldest.2 {
+            Some(MIN_CONGESTED_WINDOW_COST)
+        } else {
+            (self.reduced_min_cost)
+                .map(|cost| cost + cost / WINDOW_GROWTH_DIVISOR)
+                .filter(|&cost| cost < MIN_WINDOW_COST)
+        };
+        let min_cost = self.reduced_min_cost.unwrap_or(MIN_WINDOW_COST);
+        let window_cost = stored_cost.saturating_sub(oldest.1).max(min_cost);
         let free_cost = window_cost.saturating_sub(appended_cost - stored_cost);
         // A backlog from before the window applied drains at half of the voter's rate, and stops no push meanwhile.
         let credit = free_cost.max(stored_cost.saturating_sub(previous_cost) / 2);
@@ -85,6 +111,15 @@ impl VoterStream {
 impl VoterWindow {
     pub(super) fn allows_push(&self) -> bool {
         self.credit.is_none_or(|credit| credit > 0)
+    }
+
+    /// Whether a voter was congested in the last seconds, and the window applies.
+    pub(super) fn is_congested(&self) -> bool {
+        self.credit.is_some() && self.has_reduced_stream()
+    }
+
+    fn has_reduced_stream(&self) -> bool {
+        (self.streams.values()).any(|stream| stream.reduced_min_cost.is_some())
     }
 
     pub(super) fn charge_push(&mut self, cost: u64) {
@@ -115,7 +150,10 @@ impl VoterWindow {
                             ..VoterStream::default()
                         });
                     let stored_cost = get_cost(peer.durable.get(origin));
-                    stream.update_credit(replica.now, get_cost(last_sequence), stored_cost)
+                    let is_busy = replica.is_short_of_cpu()
+                        || (peer.get_connection(replica, Lane::Small))
+                            .is_some_and(|id| replica.is_hub_busy(id));
+                    stream.update_credit(replica.now, get_cost(last_sequence), stored_cost, is_busy)
                 }
                 _ => None,
             };
@@ -128,9 +166,11 @@ impl VoterWindow {
         let majority_credit = credits.get(quorum.voters.len() / 2).copied();
         let has_landings =
             (self.commit_time).is_some_and(|time| replica.get_age(time) < LANDING_TIMEOUT);
-        self.credit = majority_credit
-            .filter(|_| has_landings)
-            .and_then(|credit| credit.min(leader_credit).try_into().ok());
+        let credit = match has_landings {
+            true => majority_credit.map(|credit| credit.min(leader_credit)),
+            false => majority_credit.filter(|_| self.has_reduced_stream()),
+        };
+        self.credit = credit.and_then(|credit| credit.try_into().ok());
     }
 }
 
@@ -150,7 +190,8 @@ mod tests {
                 appended_costs[tick + latency_tick_count],
                 stored_costs[tick],
             );
-            let credit = stream.update_credit(TICK * tick as u32, appended_cost, stored_cost);
+            let credit =
+                stream.update_credit(TICK * tick as u32, appended_cost, stored_cost, false);
             appended_costs.push(appended_cost + credit.expect("the voter advances"));
             stored_costs.push(appended_costs[tick + 1].min(stored_cost + tick_cost));
         }
@@ -178,7 +219,7 @@ mod tests {
     fn a_voter_that_stores_nothing_limits_nothing() {
         let mut stream = VoterStream::default();
         let credits =
-            [Time::ZERO, PROGRESS_TIMEOUT].map(|now| stream.update_credit(now, 1 << 30, 0));
+            [Time::ZERO, PROGRESS_TIMEOUT].map(|now| stream.update_credit(now, 1 << 30, 0, false));
         assert_eq!(credits, [Some(0), None]);
     }
 }

@@ -1,5 +1,7 @@
 //! Pushes of a connection whose landings are queueing at the leader.
 
+mod pushes;
+
 use weir_format::encode_records;
 use weir_protocol::BranchMessage;
 use weir_sync::{

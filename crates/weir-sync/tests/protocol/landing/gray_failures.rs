@@ -204,3 +204,25 @@ fn a_leader_stays_when_a_voter_and_a_learner_stall_together() {
         assert_eq!(fixture.get_term(&fixture.leader), term, "{offset_index}");
     }
 }
+
+#[test]
+fn a_leader_stays_when_a_voter_resumes_before_a_hub_that_stalled_with_it() {
+    for offset_index in 0..8 {
+        let mut fixture = Fixture::start(7);
+        let term = fixture.get_term(&fixture.leader);
+        let cluster = &mut fixture.cluster;
+        let mut run_with_paused_hubs = |indexes: &[usize], duration| {
+            for (index, hub) in fixture.others.iter().enumerate() {
+                cluster.network.get_node(hub).is_paused = indexes.contains(&index);
+            }
+            cluster.run_for(seconds(duration));
+        };
+        // The first stall makes the voters report.
+        run_with_paused_hubs(&[4], 0.3);
+        run_with_paused_hubs(&[], 0.5);
+        run_with_paused_hubs(&[0, 5], 0.4 + 0.03 * offset_index as f64);
+        run_with_paused_hubs(&[5], 0.4);
+        run_with_paused_hubs(&[], 2.0);
+        assert_eq!(fixture.get_term(&fixture.leader), term, "{offset_index}");
+    }
+}
