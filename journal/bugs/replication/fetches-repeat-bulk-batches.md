@@ -2,12 +2,13 @@
 
 **Found by** testers (models), as two leads: a large upload made its hub's landings time out, and a large landing delayed another. A model reproduced both.
 
-**How it showed.** Five real hubs in sites of three and two, with 100 kB a second between each remote pair:
+**How it showed.** Five real hubs in sites of three and two, with 100 kB a second between each remote pair, unless the row says otherwise:
 
 | Trigger | Before | After |
 |---|---|---|
 | An upload of 8 MB to a hub of the small site | Its landings took 5 to 16 s, or timed out after 20 s | 0.1 s |
 | A landing of 2 MB in the large site | A far hub got 2.2 MB from each of three peers and 2 MB from its neighbour, and knew no leader for over 30 s | It got one copy, and kept its leader |
+| Five landings of 2 MB at 500 kB a second, and a paused hub in the ring | 58 MB crossed, and 4.3 came back | 29 MB, and 0.3 |
 
 **Cause.** A landing's manifest, or an upload's chunk list, is small and reaches every hub at once. Its content follows along the ring. A hub that had no bulk data arriving yet asked every peer for that content by id after 100 ms, and any hub did after 10 s.
 Each peer answered with megabytes on the small lane, ahead of heartbeats and confirmations. The hub then appended what it had fetched to its own stream, so the others got it again.
