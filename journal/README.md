@@ -132,6 +132,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [two-terabytes](design/two-terabytes.md) | What 2 TB of files showed: local copies, verification and the rebuild |
 | [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
 | [renames](design/renames.md) | Choosing among renames |
+| [power-loss-on-one-host](design/power-loss-on-one-host.md) | The history checker under power losses |
 | [repairing-main](design/repairing-main.md) | Finding and reverting the landings that break `main` |
 | [replacing-a-dead-mount](design/replacing-a-dead-mount.md) | Replacing the mount of a killed server |
 | [replication-design](design/replication-design.md) | How hubs replicate and acknowledge |

@@ -10,23 +10,37 @@ import json
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from plant_bugs import Bug, build_executable, plant_bug, read_sources, run_with_bug, update_copy
 
 LOAD_SECONDS = 45
+# A run reaches some bugs only by chance.
+SEEDS = range(1, 11)
+CONCURRENT_RUN_COUNT = 6
 
 
-def count_violations(weir: Path, checker: Path, bug: Bug) -> dict[str, int]:
+def count_violations(weir: Path, checker: Path, bug: Bug, seed: int) -> dict[str, int]:
     """Runs the history checker with `bug` enabled, and returns the count of each violated check."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         options = [f"--weir={weir}", f"--directory={directory}", "--round-count=0"]
         options += ["--shared-leaf", f"--warm-up-seconds={LOAD_SECONDS}", "--leaf-count=1"]
-        options += ["--worktree-count=1", "--commits-per-minute=60"]
+        options += ["--worktree-count=1", "--commits-per-minute=60", f"--seed={seed}"]
         run = run_with_bug(bug.name, [checker, "local", *options])
     if not run.stdout:
         sys.exit(f"{bug.name}: the checker exited with status {run.returncode}:\n{run.stderr}")
     return {name: entry["count"] for name, entry in json.loads(run.stdout)["violations"].items()}
+
+
+def is_caught(weir: Path, checker: Path, bug: Bug) -> bool:
+    """Returns whether a run with one of `SEEDS` violates one of the checks of `bug`."""
+    for seed in SEEDS:
+        counts = count_violations(weir, checker, bug, seed)
+        print(f"{bug.name}, seed {seed}: {counts}", flush=True)
+        if counts.keys() & bug.checks:
+            return True
+    return False
 
 
 def main() -> int:
@@ -50,16 +64,12 @@ def main() -> int:
     else:
         update_copy(sources)
         weir, checker = (build_executable([f"--package={name}", f"--bin={name}"]) for name in names)
-    if not arguments.bug and (counts := count_violations(weir, checker, Bug("", []))):
+    if not arguments.bug and (counts := count_violations(weir, checker, Bug("", []), SEEDS[0])):
         sys.exit(f"a run without a bug has the violations {counts}")
-    missed_names = []
-    for bug in bugs:
-        if arguments.bug and bug.name not in arguments.bug:
-            continue
-        counts = count_violations(weir, checker, bug)
-        print(f"{bug.name}: {counts}", flush=True)
-        if not counts.keys() & bug.checks:
-            missed_names.append(bug.name)
+    bugs = [bug for bug in bugs if not arguments.bug or bug.name in arguments.bug]
+    with ThreadPoolExecutor(CONCURRENT_RUN_COUNT) as pool:
+        results = pool.map(lambda bug: is_caught(weir, checker, bug), bugs)
+    missed_names = [bug.name for bug, result in zip(bugs, results, strict=True) if not result]
     print(f"not caught: {', '.join(missed_names) or 'none'}")
     return 1 if missed_names else 0
 

@@ -143,6 +143,9 @@ fn edit_after_search(tree: &mut Tree, directory: &Path, random: &mut ChaCha8Rng)
             content.rotate_left(offset);
             file.set_len(0)?;
             file.write_all(content)?;
+            // This truncates an edited file, and the first one may have been of a stored file.
+            file.write_all(b"truncated")?;
+            file.set_len(content.len() as u64)?;
         }
     }
     Ok(())
