@@ -61,15 +61,19 @@ struct RunningJob {
 
 struct QueuedJob {
     queue_time: Instant,
-    /// Whether it is a transfer to a client, and so waits during [`JobThreads::pause_transfers`].
-    is_pausable: bool,
+    /// The client, if it is a transfer to one. It then waits during [`JobThreads::pause_transfers`].
+    client_number: Option<u64>,
+    /// A client has one transfer in each round, so that none times out behind all the requests of the others.
+    round: u64,
     work: Work,
 }
 
 #[derive(Default)]
 struct State {
-    /// For each class, oldest first.
+    /// For each class, in order of round and then of age.
     queues: [VecDeque<QueuedJob>; JobClass::ALL.len()],
+    /// For each class, the highest round of which a job has started.
+    started_rounds: [u64; JobClass::ALL.len()],
     pause_end_time: Option<Instant>,
     running_jobs: Vec<RunningJob>,
     started_count: u64,
@@ -90,16 +94,33 @@ impl State {
                     && count_jobs(&|job| !job.is_blocked) < core_count))
     }
 
-    /// Takes the oldest job of the first class that may start one, and counts it as running on `thread_id`.
+    fn insert_job(&mut self, class: JobClass, client_number: Option<u64>, work: Work) {
+        let queue = &mut self.queues[class as usize];
+        let previous_round = client_number
+            .and_then(|_| queue.iter().rfind(|job| job.client_number == client_number))
+            .map_or(0, |job| job.round);
+        let round = previous_round.max(self.started_rounds[class as usize]) + 1;
+        let job = QueuedJob {
+            queue_time: Instant::now(),
+            client_number,
+            round,
+            work,
+        };
+        queue.insert(queue.partition_point(|job| job.round <= round), job);
+    }
+
+    /// Takes the first job of the first class that may start one, and counts it as running on `thread_id`.
     fn take_job(&mut self, core_count: usize, thread_id: Option<Pid>) -> Option<(u64, Work)> {
         let is_paused = (self.pause_end_time).is_some_and(|time| Instant::now() < time);
         let (class, index) = JobClass::ALL.into_iter().find_map(|class| {
             let mut jobs = self.queues[class as usize].iter();
-            let index = jobs.position(|job| !(is_paused && job.is_pausable))?;
+            let index = jobs.position(|job| !(is_paused && job.client_number.is_some()))?;
             self.may_start_job(class, core_count)
                 .then_some((class, index))
         })?;
-        let work = self.queues[class as usize].remove(index)?.work;
+        let QueuedJob { round, work, .. } = self.queues[class as usize].remove(index)?;
+        let started_round = &mut self.started_rounds[class as usize];
+        *started_round = round.max(*started_round);
         self.started_count += 1;
         self.running_jobs.push(RunningJob {
             number: self.started_count,
@@ -144,24 +165,22 @@ impl JobThreads {
         class: JobClass,
         job: impl FnOnce() + Send + 'static,
     ) {
-        self.queue_job(class, false, Box::new(job));
+        self.queue_job(class, None, Box::new(job));
     }
 
     /// As [`Self::spawn_job`], for a job whose output is sent to a client.
     pub(crate) fn spawn_reply_job(
         self: &Arc<Self>,
         class: JobClass,
+        client_number: u64,
         job: impl FnOnce() + Send + 'static,
     ) {
-        self.queue_job(class, class == JobClass::Transfer, Box::new(job));
+        let client_number = (class == JobClass::Transfer).then_some(client_number);
+        self.queue_job(class, client_number, Box::new(job));
     }
 
-    fn queue_job(self: &Arc<Self>, class: JobClass, is_pausable: bool, work: Work) {
-        self.state.lock().queues[class as usize].push_back(QueuedJob {
-            queue_time: Instant::now(),
-            is_pausable,
-            work,
-        });
+    fn queue_job(self: &Arc<Self>, class: JobClass, client_number: Option<u64>, work: Work) {
+        self.state.lock().insert_job(class, client_number, work);
         self.start_due_jobs();
     }
 
@@ -303,12 +322,9 @@ mod tests {
     fn count_started_jobs(core_count: usize, counts: &[(JobClass, usize)]) -> Vec<usize> {
         let mut state = State::default();
         for &(class, count) in counts {
-            let create_job = |_| QueuedJob {
-                queue_time: Instant::now(),
-                is_pausable: false,
-                work: Box::new(|| ()),
-            };
-            state.queues[class as usize].extend((0..count).map(create_job));
+            for _ in 0..count {
+                state.insert_job(class, None, Box::new(|| ()));
+            }
         }
         while state.take_job(core_count, None).is_some() {}
         let count_jobs =
@@ -373,14 +389,28 @@ mod tests {
             let sender = sender.clone();
             move || sender.send(name).unwrap()
         };
-        threads.spawn_reply_job(JobClass::Transfer, create_job("clone"));
+        threads.spawn_reply_job(JobClass::Transfer, 1, create_job("clone"));
         threads.spawn_job(JobClass::Transfer, create_job("peer"));
         assert_eq!(receiver.recv_timeout(TIMEOUT), Ok("peer"));
-        threads.spawn_reply_job(JobClass::Fetch, create_job("fetch"));
+        threads.spawn_reply_job(JobClass::Fetch, 1, create_job("fetch"));
         assert_eq!(receiver.recv_timeout(TIMEOUT), Ok("fetch"));
         assert_eq!(threads.count_jobs().1, 1);
         threads.pause_transfers(Instant::now());
         assert_eq!(receiver.recv_timeout(TIMEOUT), Ok("clone"));
+    }
+
+    #[test]
+    fn the_clients_of_transfers_take_turns() {
+        let (mut state, (sender, receiver)) = (State::default(), mpsc::channel());
+        for client_number in [1, 1, 1, 2, 2, 3] {
+            let sender = sender.clone();
+            let work = Box::new(move || sender.send(client_number).unwrap());
+            state.insert_job(JobClass::Transfer, Some(client_number), work);
+        }
+        while let Some((_, work)) = state.take_job(8, None) {
+            work();
+        }
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [1, 2, 3, 1, 2, 1]);
     }
 
     #[test]

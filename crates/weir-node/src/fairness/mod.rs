@@ -189,9 +189,12 @@ impl Client {
     pub(crate) fn spawn_job(self: Arc<Self>, class: JobClass, job: impl FnOnce() + Send + 'static) {
         let start = move |permit: JobPermit| {
             let scheduler = permit.client.scheduler.upgrade();
+            let client_number = permit.client.number;
             let run = || permit.run_job(job);
             match scheduler {
-                Some(scheduler) => scheduler.job_threads.spawn_reply_job(class, run),
+                Some(scheduler) => scheduler
+                    .job_threads
+                    .spawn_reply_job(class, client_number, run),
                 None => drop(tokio::task::spawn_blocking(run)),
             }
         };
