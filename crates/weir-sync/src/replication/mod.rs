@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_format::{Batch, Id};
-use weir_protocol::ManifestPatch;
+use weir_protocol::{BranchMessage, BranchRequest, Capabilities, ManifestPatch};
 use weir_store::{StoreError, VerifiedRecords};
 
 use self::artifact_repair::ArtifactRepair;
@@ -147,7 +147,7 @@ impl Replication {
                 replica.refuse_message(id)
             }
             Content::Other(message)
-                if !replica.has_capabilities(id, message.get_required_capabilities()) =>
+                if !replica.has_capabilities(id, get_sender_capabilities(&message)) =>
             {
                 replica.refuse_message(id)
             }
@@ -471,5 +471,16 @@ impl Replication {
                 replica.fetch(id, references.to_vec(), FetchPurpose::Repair);
             }
         }
+    }
+}
+
+/// Returns what the sender of `message` must have announced. A client of 0.6.0 adds a fence to any request that gets one.
+fn get_sender_capabilities(message: &Message) -> Capabilities {
+    match message {
+        Message::Branch(BranchMessage::Request {
+            request: BranchRequest::Fenced(_, request),
+            ..
+        }) => request.get_required_capabilities(),
+        _ => message.get_required_capabilities(),
     }
 }

@@ -373,3 +373,22 @@ fn controls_of_the_previous_release_work_before_finalization_and_bind_its_leaves
     old_scoped.run_json(&["pull"]);
     assert_eq!(old_scoped.run_json(&["show", "main@passed"])["id"], root);
 }
+
+#[test]
+fn older_leaf_lands_on_a_branch_that_a_finalized_cluster_has_unprotected() {
+    let Some(previous) = PreviousRelease::find() else {
+        return;
+    };
+    let cluster = Cluster::start(2);
+    let agent = crate::landing::start_repository(&cluster);
+    let leaf = previous.clone_agent(&cluster, "leaf", &["--no-daemon"]);
+    (cluster.run_admin_command(&["branch", "unprotect", "main"])).expect_success();
+    leaf.write_file("task", "text");
+    previous.run_json(
+        &leaf,
+        &["commit", "-m", "Task", "--branch", "task", "--land"],
+    );
+    agent.run_json(&["pull"]);
+    let branches = agent.run_json(&["branch", "list"]);
+    assert_eq!(collect_field(&branches["branches"], "name"), ["main"]);
+}
