@@ -39,7 +39,6 @@ pub(crate) fn merge_with_history(
     })?;
     if let Some(previous_id) = previous_id
         && outcome.id != previous_id
-        && !request.others.contains(&outcome.id)
         && let Err(error) = OwnLanding(session).record_merge(previous_id, outcome.id)
     {
         tracing::warn!(%error, "cannot record the landings that the merge continues");

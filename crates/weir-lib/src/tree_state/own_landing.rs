@@ -99,8 +99,8 @@ impl OwnLanding<'_> {
         self.write_chain(&chain)
     }
 
-    /// Records that the tree has made the clean merge `merge_id` while it was at `previous_id`. That manifest is the
-    /// same on every leaf, so it cannot name the tree's landings.
+    /// Records that a clean merge or a fast-forward has moved the tree from `previous_id` to `merge_id`. That manifest is
+    /// the same on every leaf, so it cannot name the tree's landings.
     pub(crate) fn record_merge(&self, previous_id: Id, merge_id: Id) -> ApiResult<()> {
         let history = self.0.leaf.queries.history();
         let previous = history.read_manifest(previous_id)?;

@@ -153,3 +153,27 @@ fn landing_counts_after_more_landed_merges_than_a_commit_can_name() {
     revert_landing(&other, &landing_id);
     assert_landing_is_refused(&agent, "library");
 }
+
+#[test]
+fn merge_that_fast_forwards_hides_no_earlier_landing() {
+    let cluster = Cluster::start(2);
+    let other = start_repository(&cluster);
+    let agents = ["agent", "informed"].map(|name| cluster.clone_agent(name, &[]));
+    commit_file(&agents[0], "library");
+    let landing_id = get_string(&agents[0].run_json(&["land"]), "id");
+    commit_file(&agents[1], "tool");
+    let tool_landing_id = get_string(&agents[1].run_json(&["land"]), "id");
+    let merge_tip = |agent: &Agent| {
+        agent.run_json(&["pull"]);
+        agent.run_json(&["merge", "main"]);
+    };
+    merge_tip(&agents[0]);
+    revert_landing(&other, &landing_id);
+    assert_landing_is_refused(&agents[0], "library");
+
+    // A tree that has merged the revert does not depend on the reverted work.
+    revert_landing(&other, &tool_landing_id);
+    merge_tip(&agents[1]);
+    commit_file(&agents[1], "later");
+    agents[1].run_json(&["land"]);
+}
