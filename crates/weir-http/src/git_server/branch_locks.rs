@@ -38,12 +38,12 @@ impl<'a> BranchLocks<'a> {
         Self::acquire_within(session, branches, ACQUIRE_TIMEOUT)
     }
 
-    /// As [`Self::acquire`], but fails at once if another owner has the lock of `branch`.
+    /// As [`Self::acquire`], but fails at once if another owner has the lock of one of `branches`.
     pub(super) fn try_acquire(
         session: &'a HubSession<'a>,
-        branch: String,
+        branches: BTreeSet<String>,
     ) -> ApiResult<(Self, Vec<Id>)> {
-        Self::acquire_within(session, BTreeSet::from([branch]), Duration::ZERO)
+        Self::acquire_within(session, branches, Duration::ZERO)
     }
 
     fn acquire_within(

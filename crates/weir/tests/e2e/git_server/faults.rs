@@ -35,10 +35,14 @@ fn restart_with_git_wrapper(
 
 /// Gives `alice` a commit on `topic` that is newer than any other, and leaves the lock of its push to expire.
 fn start_unconfirmed_push(cluster: &Cluster, alice: &Person) {
+    start_unconfirmed_push_to(cluster, alice, &["topic".to_owned()]);
+}
+
+fn start_unconfirmed_push_to(cluster: &Cluster, alice: &Person, branches: &[String]) {
     let seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + 3600;
-    let stream = format!(
-        "commit refs/heads/topic\ncommitter A <a> {seconds} +0000\ndata 0\nfrom refs/heads/main^0\nM 644 inline alice\ndata 0\n"
-    );
+    let stream = String::from_iter(branches.iter().enumerate().map(|(index, branch)| format!(
+        "commit refs/heads/{branch}\ncommitter A <a> {} +0000\ndata 0\nfrom refs/heads/main^0\nM 644 inline alice\ndata 0\n", seconds - index as i64
+    )));
     run_git(&alice.directory, &["fast-import"], stream.as_bytes());
     // These are the requests of a server that is cut off while it sends the commit.
     let config = cluster.load_client_config();
@@ -52,7 +56,7 @@ fn start_unconfirmed_push(cluster: &Cluster, alice: &Person) {
             let request = LockRequest {
                 owner: 1,
                 action,
-                branches: vec![("topic".to_owned(), None)],
+                branches: branches.iter().map(|name| (name.clone(), None)).collect(),
             };
             client
                 .ask_leader(BranchRequest::Lock(request))
@@ -150,6 +154,28 @@ fn late_push_is_recorded_by_the_next_listing_and_can_be_replaced_with_a_lease() 
         "HEAD:refs/heads/topic",
     ]);
     assert_eq!(bob.read_remote_ref("topic"), git_id);
+}
+
+#[test]
+fn listing_records_the_heads_of_a_large_push_together() {
+    const BRANCH_COUNT: u64 = 100;
+    let (cluster, _agent, _server, alice) = start_repository(2);
+    let branches = Vec::from_iter((0..BRANCH_COUNT).map(|index| format!("b{index:03}")));
+    start_unconfirmed_push_to(&cluster, &alice, &branches);
+    let importer = cluster.clone_agent("importer", &[]);
+    importer.run_json(&["git", "import", "../person", "--push"]);
+    let get_commit_index = || {
+        let status = cluster.wait_for_status("hub-1", "answers", |_| true);
+        status.node.consensus.unwrap().commit_index
+    };
+    let first_index = get_commit_index();
+    wait_until("the lease has expired", || {
+        let outcome =
+            alice.try_git(&["push", "--dry-run", "origin", "refs/heads/b*:refs/heads/b*"]);
+        outcome.stderr.contains("Everything up-to-date")
+    });
+    let entry_count = get_commit_index() - first_index;
+    assert!(entry_count < BRANCH_COUNT / 2, "entry_count={entry_count}");
 }
 
 #[test]
