@@ -343,13 +343,16 @@ pub(super) fn report_hubs(
 
 fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubReport> {
     let config = cluster.load_hub_config(&hub.name)?;
-    let process = config.as_ref().map_or(Ok(None), find_hub_process)?;
+    // The hub may answer although the disk of its pid file has failed.
+    let process = config.as_ref().map_or(Ok(None), find_hub_process);
+    let is_stopped = matches!(process, Ok(None));
     let is_loopback = config
         .as_ref()
         .is_some_and(|config| config.listen.ip().is_loopback());
     let mut report = HubReport {
         name: hub.name.clone(),
         pid: process
+            .unwrap_or_default()
             .and_then(HubProcess::get_pid)
             .map(|pid| pid.as_raw_pid()),
         api_url: format!("https://{}", hub.address),
@@ -380,7 +383,7 @@ fn report_hub(cluster: &ClusterDirectory, hub: &HubAddress) -> ApiResult<HubRepo
             report.busiest_tokens = status.node.busiest_tokens;
         }
         // A hub that runs from a copy of its configuration has no process here, so it was asked first.
-        Err(error) if is_loopback && process.is_none() && error.code != ErrorCode::Recovering => {}
+        Err(error) if is_loopback && is_stopped && error.code != ErrorCode::Recovering => {}
         Err(error) => {
             report.state = match error.code {
                 // It is rebuilding its index.

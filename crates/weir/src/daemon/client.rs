@@ -399,10 +399,10 @@ impl DaemonClient {
         if self.location.is_sandboxed
             && (is_daemon_absent(&error) || error.kind() == io::ErrorKind::WouldBlock)
         {
-            let message = "the daemon has exited or does not respond";
+            let message = "the daemon has exited, does not respond, or has ended this command because it stalled a reclone";
             ApiError::new(ErrorCode::Unavailable, message).with_hint(HOST_HINT)
         } else if is_daemon_absent(&error) {
-            let message = "the daemon exited while it was running the command";
+            let message = "the daemon exited while it was running the command, or ended it because it stalled a reclone";
             ApiError::new(ErrorCode::Unavailable, message)
                 .with_hint("run `weir daemon start`, then the same command again")
         } else if error.kind() == io::ErrorKind::WouldBlock {

@@ -6,8 +6,9 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
@@ -29,6 +30,7 @@ pub(crate) struct Connection {
     /// Keeps messages whole.
     write_lock: Mutex<()>,
     state: Mutex<ConnectionState>,
+    wait_timer: Mutex<WaitTimer>,
     /// Whether the client had the daemon's mount namespace and root directory at its first request.
     pub has_own_view: OnceLock<bool>,
     /// Whether the running request has read input or written output, and so cannot be run again.
@@ -54,6 +56,20 @@ enum ConnectionState {
     Closed,
 }
 
+#[derive(Default)]
+struct WaitTimer {
+    waiter_count: usize,
+    start_time: Option<Instant>,
+    /// The sum of the running request's finished waits.
+    earlier_duration: Duration,
+}
+
+/// How long a request has waited for its client.
+pub(super) struct ClientWait {
+    pub current: Duration,
+    pub total: Duration,
+}
+
 /// What has become of the replies that were written to a connection.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum ReplyState {
@@ -71,6 +87,7 @@ impl Connection {
             reader: Mutex::new(BufReader::new(SharedStream(stream.clone()))),
             stream,
             write_lock: Mutex::default(),
+            wait_timer: Mutex::default(),
             has_own_view: OnceLock::new(),
             has_streamed: AtomicBool::new(false),
             needs_repetition: AtomicBool::new(false),
@@ -98,11 +115,27 @@ impl Connection {
         }
     }
 
-    /// Whether a reply waits for the client to read.
-    pub(super) fn is_write_blocked(&self) -> bool {
-        use rustix::event::{PollFd, PollFlags, Timespec, poll};
-        let mut descriptors = [PollFd::new(&*self.stream, PollFlags::OUT)];
-        self.write_lock.is_locked() && poll(&mut descriptors, Some(&Timespec::default())) == Ok(0)
+    /// Returns `None` unless the running request waits for the client to read a reply or to answer a callback.
+    pub(super) fn get_client_wait(&self) -> Option<ClientWait> {
+        let timer = self.wait_timer.lock();
+        let current = timer.start_time?.elapsed();
+        let total = timer.earlier_duration + current;
+        Some(ClientWait { current, total })
+    }
+
+    /// Runs `wait`, which blocks for as long as the client likes. Calls may overlap.
+    fn time_client_wait<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let mut timer = self.wait_timer.lock();
+        timer.waiter_count += 1;
+        timer.start_time.get_or_insert_with(Instant::now);
+        let result = MutexGuard::unlocked(&mut timer, wait);
+        timer.waiter_count -= 1;
+        if timer.waiter_count == 0
+            && let Some(start_time) = timer.start_time.take()
+        {
+            timer.earlier_duration += start_time.elapsed();
+        }
+        result
     }
 
     /// Sends `message` as a notice, unless the client has gone.
@@ -130,6 +163,7 @@ impl Connection {
         }
         *state = ConnectionState::Running;
         drop(state);
+        self.wait_timer.lock().earlier_duration = Duration::ZERO;
         self.send_reply(&Reply::Heartbeat {}, &[])
     }
 
@@ -203,14 +237,16 @@ impl Connection {
         };
         let mut reader = self.reader.lock();
         self.send_reply(&Reply::Callback(callback), &[])?;
-        let answer = read_message(&mut *reader, MAX_COMMAND_FRAME_BYTES).and_then(
-            |result: CallbackResult| {
-                Ok((
-                    read_payload(&mut *reader, result.byte_count, max_bytes)?,
-                    result.error,
-                ))
-            },
-        );
+        let answer = self.time_client_wait(|| {
+            read_message(&mut *reader, MAX_COMMAND_FRAME_BYTES).and_then(
+                |result: CallbackResult| {
+                    Ok((
+                        read_payload(&mut *reader, result.byte_count, max_bytes)?,
+                        result.error,
+                    ))
+                },
+            )
+        });
         // After a malformed answer, the start of the next message is unknown.
         let (payload, error) = answer.inspect_err(|_| self.close_when_idle())?;
         error.map_or(Ok(payload), Err)
@@ -248,8 +284,10 @@ impl Connection {
     /// Sends `reply` and then `payload`, and blocks while the client is not reading.
     pub(crate) fn send_reply(&self, reply: &Reply, payload: &[u8]) -> io::Result<()> {
         let bytes = encode_message(reply, payload);
-        let _guard = self.write_lock.lock();
-        (&*self.stream).write_all(&bytes)
+        self.time_client_wait(|| {
+            let _guard = self.write_lock.lock();
+            (&*self.stream).write_all(&bytes)
+        })
     }
 }
 

@@ -32,8 +32,17 @@ pub(crate) struct RecloneSchedule {
     is_running: bool,
     /// Whether a running command has made the last attempt fail, and the server has yet to abort the stalled ones.
     pub(super) is_blocked: bool,
+    /// Whether the last pause has ended with a command still running. A timeout of the hub does not set it.
+    has_outlasting_command: bool,
     /// The time of the last failure, and the delay after it.
     backoff: Option<(Instant, Duration)>,
+}
+
+impl RecloneSchedule {
+    /// Has the server abort the stalled commands, if a command is why the reclone has failed.
+    fn record_failure(&mut self) {
+        self.is_blocked = std::mem::take(&mut self.has_outlasting_command);
+    }
 }
 
 type LeafGuard<'a> = RwLockWriteGuard<'a, ApiResult<Leaf>>;
@@ -82,7 +91,7 @@ impl RequestHandler {
         let mut schedule = self.reclone_schedule.lock();
         schedule.is_running = false;
         if let Err(error) = result {
-            schedule.is_blocked = error.code == ErrorCode::Timeout;
+            schedule.record_failure();
             tracing::warn!(%error, "cannot replace the store, which has exceeded reclone_after");
             let delay = schedule
                 .backoff
@@ -107,9 +116,7 @@ impl RequestHandler {
                     .clamp(COMMAND_PAUSE_LIMITS.0, COMMAND_PAUSE_LIMITS.1);
                 let result =
                     self.pause_commands(&mut staged, timeout, context, |_| context.clone());
-                break result.inspect_err(|error| {
-                    self.reclone_schedule.lock().is_blocked = error.code == ErrorCode::Timeout
-                })?;
+                break result.inspect_err(|_| self.reclone_schedule.lock().record_failure())?;
             }
             let old_commands = std::mem::take(&mut *self.command_generation.lock());
             let limit_context = |timeout| context.restart(Some(timeout));
@@ -185,7 +192,9 @@ impl RequestHandler {
         leaf.end_long_waits();
         drop(guard);
         let start_time = Instant::now();
-        let Some(guard) = self.leaf.try_write_for(timeout) else {
+        let guard = self.leaf.try_write_for(timeout);
+        self.reclone_schedule.lock().has_outlasting_command = guard.is_none();
+        let Some(guard) = guard else {
             cancel_exchange(&self.leaf.read());
             let message = "another command is still using the old store";
             return Err(

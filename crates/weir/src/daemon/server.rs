@@ -27,6 +27,10 @@ use super::sandbox_listeners::SandboxListeners;
 /// How long a stopping daemon lets running requests finish. Every operation is safe to interrupt.
 pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A sandbox's command is stalled after it has waited this long for its client in all, so a trickle does not hide it.
+const SANDBOX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Any other command is stalled after one wait of this length.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The delay between attempts to open a leaf that has failed.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -51,7 +55,10 @@ pub(crate) fn run_daemon(
     let mut leaf = Ok(Leaf::open(&lock, Connectivity::Daemon, context)?);
     let socket_path = location.get_socket_path();
     let pid_path = location.get_pid_path();
-    fs::write(&pid_path, format!("{}\n", std::process::id())).with_path(&pid_path)?;
+    // The file is only for operators, so a full disk does not prevent the start.
+    if let Err(error) = fs::write(&pid_path, format!("{}\n", std::process::id())) {
+        tracing::warn!(%error, "cannot write {}", pid_path.display());
+    }
     let pipe_listener = PipeListener::create(&location.leaf_directory)
         .inspect_err(
             |error| tracing::warn!(%error, "cannot create the FIFOs for sandboxed clients"),
@@ -217,7 +224,7 @@ impl Server {
                 last_heartbeat_time = Instant::now();
                 self.handle_file_signal();
                 self.send_heartbeats();
-                self.abort_stalled_sandboxes(handler);
+                self.abort_stalled_commands(handler);
                 self.maintain_leaf(handler);
             }
         }
@@ -259,16 +266,26 @@ impl Server {
         }
     }
 
-    /// Ends each reply that a sandbox does not read, if its tree is removed or a reclone has failed for a running command.
-    /// A command holds the store while it waits for its client.
-    fn abort_stalled_sandboxes(&self, handler: &RequestHandler) {
+    /// Ends each command that waits for its client, if its tree is removed, or if it is stalled and a reclone has failed
+    /// for a running command. A command holds the store while it waits.
+    fn abort_stalled_commands(&self, handler: &RequestHandler) {
         let is_reclone_blocked = std::mem::take(&mut handler.reclone_schedule.lock().is_blocked);
         let is_removed = |name: &str| matches!(handler.leaf.try_read().as_deref(), Some(Ok(leaf)) if leaf.sandboxes.get(name).is_none());
         for connection in self.connections.iter().filter_map(Weak::upgrade) {
-            if let Some(name) = &connection.sandbox
-                && connection.is_write_blocked()
-                && (is_reclone_blocked || is_removed(&name.0))
-            {
+            let Some(wait) = connection.get_client_wait() else {
+                continue;
+            };
+            let must_abort = match &connection.sandbox {
+                Some(name) => {
+                    (is_reclone_blocked && wait.total >= SANDBOX_STALL_TIMEOUT)
+                        || is_removed(&name.0)
+                }
+                None => is_reclone_blocked && wait.current >= STALL_TIMEOUT,
+            };
+            if must_abort {
+                let peer = connection.read_peer().ok();
+                let pid = peer.and_then(|peer| Some(peer.pid?.as_raw_pid()));
+                tracing::warn!(pid, wait = ?wait.current, "ending a command whose client is stalled");
                 connection.abort();
             }
         }

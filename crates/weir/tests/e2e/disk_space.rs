@@ -101,6 +101,37 @@ fn commit_works_again_after_a_full_disk_interrupted_the_invalidation_of_git() {
 }
 
 #[test]
+fn daemon_starts_on_a_full_disk() {
+    let cluster = Cluster::start(2);
+    let Some(directory) = create_mount_point(&cluster) else {
+        return;
+    };
+    let script = r#""$WEIR" clone "$CONFIG" leaf >&2 && cd leaf && echo 0 > file && "$WEIR" commit -m Start --push >&2 || exit 9
+        trap '"$WEIR" daemon stop >&2' EXIT
+        "$WEIR" daemon stop >&2; cat /dev/zero > ../filler
+        "$WEIR" daemon start >&2 && "$WEIR" log >&2 || exit 8
+        rm ../filler; echo 1 > file
+        "$WEIR" commit -m Free --push >&2 && "$WEIR" --json status"#;
+    let status = run_on_tmpfs(&directory, "200m", script, &cluster).expect_json();
+    assert!(status["connection"]["daemon_pid"].is_u64(), "{status}");
+}
+
+#[test]
+fn cluster_wait_asks_a_hub_whose_pid_file_is_unreadable() {
+    let cluster = Cluster::start(2);
+    let config = weir_node::HubConfig::load(&cluster.get_hub_config("hub-1")).unwrap();
+    let pid_path = config.position_file.with_file_name("hub-1.pid");
+    let saved_path = pid_path.with_extension("saved");
+    std::fs::rename(&pid_path, &saved_path).unwrap();
+    std::os::unix::fs::symlink(&pid_path, &pid_path).unwrap();
+    let outcomes = ["wait", "status"].map(|name| cluster.run_cluster_command(&[name]));
+    std::fs::rename(&saved_path, &pid_path).unwrap();
+    for outcome in outcomes {
+        outcome.expect_success();
+    }
+}
+
+#[test]
 fn deletion_after_a_killed_daemon_needs_no_confirmation_on_overlayfs() {
     let cluster = Cluster::start(2);
     let Some(directory) = create_mount_point(&cluster) else {
