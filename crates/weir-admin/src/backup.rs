@@ -260,6 +260,7 @@ fn wait_for_repairs(leaf: &LeafHandle, context: &CommandContext) {
             least_count = count;
             deadline.record_progress();
         }
+        deadline.record_frame_progress(leaf);
     }
 }
 

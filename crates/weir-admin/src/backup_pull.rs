@@ -438,6 +438,7 @@ pub(super) fn pull_while_progressing(leaf: &LeafHandle, context: &CommandContext
         if std::mem::replace(&mut log_bytes, leaf.store().get_status().log_bytes) != log_bytes {
             deadline.record_progress();
         }
+        deadline.record_frame_progress(leaf);
         progress.update(log_bytes / 1_000_000, 0);
         if deadline.get_remaining_time().is_zero() {
             let cause = detail

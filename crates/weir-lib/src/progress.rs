@@ -85,11 +85,19 @@ impl Drop for Progress {
     }
 }
 
+/// A result can need several frames: a push, its repeat at another hub, and its copy on the feed. The limit keeps repeated
+/// or unrelated frames from prolonging a wait without bound.
+const MAX_SLOW_FRAME_COUNT: u32 = 4;
+
 /// The end of a wait for a transfer. An explicit timeout bounds the whole wait, and the default one
 /// only the time without progress.
 pub struct ProgressDeadline {
     timeout: Duration,
     deadline: Instant,
+    /// The slow frames that began before this time count as progress.
+    frame_start_limit: Instant,
+    /// How often `frame_start_limit` has moved since the last other progress.
+    slow_frame_count: u32,
     latest_deadline: Instant,
 }
 
@@ -105,6 +113,8 @@ impl ProgressDeadline {
         ProgressDeadline {
             timeout,
             deadline,
+            frame_start_limit: deadline,
+            slow_frame_count: 0,
             latest_deadline: deadline + extension,
         }
     }
@@ -112,6 +122,25 @@ impl ProgressDeadline {
     /// Records that the transfer has advanced.
     pub fn record_progress(&mut self) {
         self.deadline = self.latest_deadline.min(Instant::now() + self.timeout);
+        (self.frame_start_limit, self.slow_frame_count) = (self.deadline, 0);
+    }
+
+    /// Counts the bytes of the slow frames of `node` as progress, if they began within the timeout of the last
+    /// [`Self::record_progress`], or are among the next few.
+    pub fn record_frame_progress(&mut self, node: &weir_node::LeafHandle) {
+        let now = Instant::now();
+        let latest_time = node.find_frame_progress_time(now);
+        let mut progress_time = node.find_frame_progress_time(self.frame_start_limit);
+        if now > self.frame_start_limit
+            && latest_time > progress_time
+            && self.slow_frame_count < MAX_SLOW_FRAME_COUNT
+        {
+            self.slow_frame_count += 1;
+            (self.frame_start_limit, progress_time) = (now, latest_time);
+        }
+        if let Some(time) = progress_time {
+            self.deadline = (time + self.timeout).clamp(self.deadline, self.latest_deadline);
+        }
     }
 
     /// Returns the time until the deadline, which is zero once it has passed.

@@ -25,6 +25,7 @@ use crate::driver::{
 use crate::error::{IoContext, NodeError};
 use crate::feed_socket::{bind_feed_socket, serve_feed};
 use crate::files::create_private_directory;
+use crate::frame_progress::FrameProgress;
 use crate::identities::{Binding, read_tokens};
 use crate::storage::{open_read_only_store, open_store};
 use crate::store_replacement::{finish_store_replacement, locate_leaf_store};
@@ -73,6 +74,7 @@ pub(crate) struct LeafHandleInner {
     /// It is locked while an identity is added or removed, so that each number has one token.
     pub bindings: Mutex<BTreeMap<Identity, Arc<Binding>>>,
     config: ClientConfig,
+    frame_progress: Arc<FrameProgress>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
@@ -167,7 +169,9 @@ impl LeafHandle {
             machine.accept_lagging_preferred_hub();
             machine.ignore_lost_frames();
         }
+        let frame_progress = Arc::<FrameProgress>::default();
         let dialer = Dialer {
+            frame_progress: Some(frame_progress.clone()),
             tls_config: build_client_config(&config.ca_certificate, WIRE_PROTOCOL, None)?,
             relay_socket: config.relay.as_deref().map(get_relay_socket),
         };
@@ -215,6 +219,7 @@ impl LeafHandle {
             directory: directory.to_owned(),
             bindings: Mutex::new(bindings),
             config,
+            frame_progress,
             thread: Mutex::new(Some(thread)),
         });
         Ok(Self {
@@ -231,6 +236,11 @@ impl LeafHandle {
     /// The leaf's state and its requests for missing artifacts, without a round trip to its thread.
     pub fn shared(&self) -> &SharedState {
         self.inner.driver.shared()
+    }
+
+    /// Returns when a slow frame to or from a hub last advanced, among those that began before `start_limit`.
+    pub fn find_frame_progress_time(&self, start_limit: Instant) -> Option<Instant> {
+        self.inner.frame_progress.find_progress_time(start_limit)
     }
 
     /// Returns the leaf's configuration, with this identity's token and the latest list of hubs.

@@ -15,6 +15,7 @@ mod error;
 pub mod fairness;
 mod feed_socket;
 mod files;
+mod frame_progress;
 mod frames;
 pub mod https;
 mod hub;

@@ -35,3 +35,13 @@ pub fn has_unread_data(socket: RawFd) -> io::Result<bool> {
     }
     Ok(byte_count > 0)
 }
+
+/// Returns how many of the bytes written to `socket` the other side's TCP has not acknowledged.
+pub fn count_unacknowledged_bytes(socket: RawFd) -> io::Result<u64> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: `SIOCOUTQ`, which has the number of `TIOCOUTQ`, writes one `c_int`.
+    if unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut byte_count) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(byte_count as u64)
+}

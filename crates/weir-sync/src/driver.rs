@@ -75,6 +75,8 @@ pub enum Input {
     Receiving { connection: ConnectionId },
     /// A frame of a hub's client is waiting for the client's share, or behind other clients' frames. The hub then shows
     /// that it is alive. It may overtake the other events of the connection.
+    ///
+    /// On a leaf, a frame to or from a hub has been in transit for over a second, and has just advanced.
     Delayed { connection: ConnectionId },
     /// A hub has more work than CPU. Send this at least twice a second while that lasts.
     Busy,

@@ -315,7 +315,8 @@ impl Leaf {
         for &id in ids.iter().filter(|&&id| self.is_withheld(id)) {
             let request = self.node.begin_request(Request::WaitUntilPublished { id });
             let timeout = deadline.saturating_duration_since(Instant::now());
-            match self.wait_for_request(request, timeout, context, || Ok(false)) {
+            let context = context.restart(Some(timeout));
+            match self.wait_for_request(request, timeout, &context, || Ok(false)) {
                 Err(error) if error.code == ErrorCode::Timeout => return Ok(Some(id)),
                 result => drop(result?),
             }
@@ -368,7 +369,8 @@ impl Leaf {
         }
     }
 
-    /// `poll_progress` returns whether the work has advanced, which restarts the default timeout.
+    /// `poll_progress` returns whether the work has advanced, which restarts the default timeout, as do the bytes of
+    /// a slow frame: any request may wait behind one.
     fn wait_for_request(
         &self,
         mut request: PendingRequest,
@@ -396,6 +398,7 @@ impl Leaf {
             if poll_progress()? {
                 deadline.record_progress();
             }
+            deadline.record_frame_progress(&self.node);
             if deadline.get_remaining_time().is_zero() {
                 let error = NodeError::Timeout {
                     timeout: start_time.elapsed(),

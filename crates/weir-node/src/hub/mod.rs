@@ -135,6 +135,7 @@ impl RunningHub {
         let dialer = Dialer {
             tls_config,
             relay_socket: None,
+            frame_progress: None,
         };
         let driver = start_driver(machine, start_time, dialer, Some(sender))?;
         let handle = HubHandle {

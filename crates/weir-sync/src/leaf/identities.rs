@@ -242,6 +242,13 @@ impl Identities {
         }
     }
 
+    /// Calls [`HubLinks::record_slow_frame`] for each identity.
+    pub(super) fn record_slow_frame(&mut self, now: Time, id: ConnectionId) {
+        for hubs in (self.entries.values_mut()).filter_map(|entry| entry.hubs.as_mut()) {
+            hubs.record_slow_frame(now, id);
+        }
+    }
+
     /// Handles `message` of the hub on the connection `id` of `identity`, or returns it if it concerns the whole leaf.
     pub(super) fn handle_message(
         &mut self,

@@ -6,6 +6,7 @@ mod lost_landings;
 mod overlays;
 pub mod restored_hubs;
 mod running_commands;
+mod slow_links;
 mod stalled_clients;
 
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -4,6 +4,7 @@
 //! is serving. A false suspicion therefore costs a handshake and no outage, which allows short timeouts.
 
 mod push_hedge;
+mod slow_transfer;
 mod staleness;
 mod suspicion;
 
@@ -75,6 +76,7 @@ pub(super) struct HubLinks {
     silent_move_count: u32,
     last_silence_time: Time,
     push_hedge: PushHedge,
+    slow_transfer: Option<slow_transfer::SlowTransfer>,
     next_return_time: Time,
     return_count: u32,
 }
@@ -156,6 +158,7 @@ impl HubLinks {
             accepts_lagging_preferred_hub: false,
             last_error: None,
             timeout_backoff_exponent: 0,
+            slow_transfer: None,
             silent_move_count: 0,
             last_silence_time: replica.now,
             push_hedge: PushHedge::default(),
@@ -453,6 +456,7 @@ impl HubLinks {
 
     /// Counts, logs and charges the move from the current hub, if any, to `candidate`.
     fn record_move(&mut self, replica: &mut Replica, candidate: &Link, suspicion: &Suspicion) {
+        self.slow_transfer = None;
         self.timeout_backoff_exponent += u32::from(suspicion.is_overdue);
         self.silent_move_count += u32::from(suspicion.is_silent);
         if suspicion.is_hedge_due {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::HubLinks;
+use super::slow_transfer::{MIN_MOVE_COUNT, MIN_SILENCE_TIMEOUT, SlowTransfer};
 use crate::leaf::outbox::Outbox;
 use crate::replica::{Replica, compute_backoff};
 use crate::{ConnectionId, Time};
@@ -100,6 +101,10 @@ impl HubLinks {
     ) -> bool {
         let exponent = self.silent_move_count.saturating_sub(1);
         let timeout = compute_backoff(replica.tuning.failover_timeout, exponent, Duration::MAX);
+        let timeout = match self.has_slow_transfer(replica.now) {
+            true => timeout.max(MIN_SILENCE_TIMEOUT),
+            false => timeout,
+        };
         usage.monitored_connection == Some(id)
             && replica
                 .connections
@@ -133,6 +138,7 @@ impl HubLinks {
             Duration::MAX,
         );
         connection.get_silence(replica.now) >= timeout
+            && !self.has_slow_transfer(replica.now)
             && (usage.outbox.is_overdue(replica.now, timeout)
                 || (usage.monitored_connection == id && usage.is_awaited))
     }
@@ -142,8 +148,32 @@ impl HubLinks {
         outbox.get_hedge_deadline(self.push_hedge.get_timeout()?)
     }
 
-    /// Whether the current hub has left a push or a pull unanswered for too long.
+    fn has_slow_transfer(&self, now: Time) -> bool {
+        (self.slow_transfer).is_some_and(|transfer| transfer.is_running(now))
+    }
+
+    /// Notes that a slow frame has advanced on the connection `id`, if that is one to the current hub.
+    pub(in crate::leaf) fn record_slow_frame(&mut self, now: Time, id: ConnectionId) {
+        if !self.get_connections().contains(&Some(id)) {
+            return;
+        }
+        match &mut self.slow_transfer {
+            Some(transfer) if transfer.is_running(now) => transfer.progress_time = now,
+            transfer => {
+                *transfer =
+                    (self.timeout_backoff_exponent >= MIN_MOVE_COUNT).then_some(SlowTransfer {
+                        start_time: now,
+                        progress_time: now,
+                    });
+            }
+        }
+    }
+
+    /// Whether the current hub has left a push or a pull unanswered for too long, and no slow transfer explains it.
     fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
+        if self.has_slow_transfer(replica.now) {
+            return false;
+        }
         let tuning = &replica.tuning;
         let timeout = compute_backoff(
             tuning.failover_timeout,
