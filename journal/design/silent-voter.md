@@ -39,6 +39,7 @@ Each search has three terms and one rollback, unless the row says otherwise. The
 The first searches with changes of voters had no symmetry reduction, and did not end within 36 minutes. Nodes that vote in the same configurations are now interchangeable, and share one slot for their reports.
 Changes of voters with two entries have no finished search. They rest on the argument above, on partial searches and on the random schedules.
 A later attempt gave each 1,000 s on three threads of a busy machine, and found no violation: 18 million states of five voters, 29 million of three to four, and 92 million of four to three.
+A third gave each change 37 minutes of CPU time on one thread, and neither finished or found a violation. They printed no count, since `stateright` ignores `--timeout` with one thread. Their 2.4 GB of memory suggest over 110 million states each.
 
 ## What the implementation added
 
