@@ -20,7 +20,8 @@ and a tester (a model) found that each such change made a plain `git pull` fail 
 
 **Cost.** `git fetch --prune` no longer drops a pushed branch when it lands, and `git push --prune` from a clone without it deletes it. A stock remote does both.
 After `docs` has landed, a clone needs a `git fetch --prune` to track a new `docs/api`; a stock remote refuses that branch until `docs` is deleted.
-It needs the same prune once `docs` is deleted there, so this is git's own behaviour (`fetch_behaves_as_on_a_stock_remote_after_a_branch_has_displaced_a_landed_one`). git cannot store both tracking refs, and a server cannot delete one in a clone. It could only hide the open branch, or never list the landed one, which is the bug above.
+That stays open (`pull_succeeds_after_an_agents_branch_has_displaced_a_landed_one`, expected to fail). git cannot store both tracking refs, and a server cannot delete one in a clone. It could only hide the open branch, or never list the landed one, which is the bug above.
+That test was once replaced with a comparison against a stock remote on which `docs` had been deleted. A tester (a model) showed that to be weaker, since nobody deletes it here, so it was restored.
 Each listing looks up the heads of up to 272 more branches. With 256 of them, a push and a fetch took 607 ms instead of 383 ms: the mean of ten, once, in a development build on an overloaded machine.
 
 **Tests** in crates/weir/tests/e2e/git_server/landed_branches.rs. `pushed_branch_behaves_as_on_a_stock_remote_after_it_has_landed` runs each command against the server and a bare repository, and compares the exit status,

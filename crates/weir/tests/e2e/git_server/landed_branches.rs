@@ -161,14 +161,11 @@ fn lease_on_the_absence_of_a_landed_branch_holds() {
 }
 
 #[test]
-fn fetch_behaves_as_on_a_stock_remote_after_a_branch_has_displaced_a_landed_one() {
+#[should_panic(expected = "known issue: a pull fails on the tracking ref of a displaced branch")]
+fn pull_succeeds_after_an_agents_branch_has_displaced_a_landed_one() {
     let (_cluster, agent, server, person) = start_repository(2);
-    person.run_git(&["clone", "--bare", ".", "../stock.git"]);
-    person.run_git(&["remote", "add", "stock", "../stock.git"]);
     person.commit_file("work", "landed");
-    for remote in ["origin", "stock"] {
-        person.run_git(&["push", remote, "HEAD:refs/heads/task"]);
-    }
+    person.run_git(&["push", "origin", "HEAD:refs/heads/task"]);
     land_task(&agent, &server);
     crate::git_directory::start_task(&agent, "task/api");
     agent.write_file("api", "open");
@@ -176,15 +173,13 @@ fn fetch_behaves_as_on_a_stock_remote_after_a_branch_has_displaced_a_landed_one(
     wait_until("only the open branch is listed", || {
         person.list_remote_branches() == ["main", "task/api"]
     });
-    // A stock remote accepts `task/api` only after the deletion of `task`.
-    person.run_git(&["-C", "../stock.git", "branch", "--move", "task", "task/api"]);
-    let [actual, expected] = ["origin", "stock"].map(|remote| {
-        let exit_status = person.try_git(&["fetch", remote]).exit_status;
-        person.run_git(&["fetch", "--prune", remote]);
-        person.run_git(&["rev-parse", "--verify", &format!("{remote}/task/api")]);
-        exit_status
-    });
-    assert_eq!(actual, expected);
+    let outcome = person.try_git(&["pull", "--no-rebase"]);
+    person.run_git(&["pull", "--no-rebase", "--prune"]);
+    assert_eq!(
+        outcome.exit_status,
+        Some(0),
+        "known issue: a pull fails on the tracking ref of a displaced branch"
+    );
 }
 
 #[test]
