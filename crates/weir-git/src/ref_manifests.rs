@@ -112,6 +112,18 @@ impl RefManifestWriter<'_> {
         Ok(id)
     }
 
+    /// Returns an open head of `branch` at the commit `tip`, and writes a pointer if there is none.
+    pub(crate) fn ensure_open_head(&self, branch: &str, tip: Id) -> Result<Id> {
+        self.sink.flush()?;
+        if let Some(head) = self.bridge.find_open_head(branch, tip)? {
+            return Ok(head);
+        }
+        let tree = self.bridge.history.load_tree(tip)?;
+        let pointer = self.build_new_pointer(&tree, branch, RefAction::Point, get_time(&tree))?;
+        self.sink.write_manifest(&pointer)?;
+        Ok(pointer.id())
+    }
+
     /// Returns the manifests that close every open head of `branch`, or else delete its landed commit.
     pub(crate) fn plan_deletion(
         &self,

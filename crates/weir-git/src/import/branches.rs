@@ -119,10 +119,12 @@ pub(super) fn assign_branches(
     })
 }
 
-/// Gives each branch a head at its visible tip.
+/// Gives each branch a head at its visible tip. Each of `diverged_branches` gets an open one even if that tip has landed,
+/// since only its landing tells later imports that the divergence was allowed.
 pub(super) fn update_heads(
     bridge: &Bridge<'_>,
     tips: BTreeMap<String, Id>,
+    diverged_branches: &BTreeSet<String>,
     matches: &ImportMatches,
     sink: &dyn RecordSink,
     warnings: &mut BTreeSet<Warning>,
@@ -132,7 +134,10 @@ pub(super) fn update_heads(
     let mut branches = Vec::new();
     for (branch, tip) in tips {
         let record = records.iter().find(|record| record.branch == branch);
-        let id = writer.advance_branch(&branch, tip, record, matches, warnings)?;
+        let mut id = writer.advance_branch(&branch, tip, record, matches, warnings)?;
+        if diverged_branches.contains(&branch) {
+            id = writer.ensure_open_head(&branch, tip)?;
+        }
         branches.push(ImportedBranch { branch, id });
     }
     sink.flush()?;

@@ -201,11 +201,18 @@ impl Bridge<'_> {
             Revision::Parsed(index) => built.ids[index],
             Revision::Existing(id) => id,
         };
+        let mut diverged_branches = BTreeSet::new();
         for (branch, ids) in &matches.last_imports {
-            if let Some(&tip) = plan.tips.get(branch)
-                && !options.allow_divergence
+            let Some(tip) = plan.tips.get(branch).copied().map(get_id) else {
+                continue;
+            };
+            let result = matches::check_descent(self, branch, tip, &built.new_manifests, ids);
+            if !options.allow_divergence {
+                result?;
+            } else if matches!(result, Err(GitError::DivergedBranch { .. }))
+                && self.is_visible(tip)?
             {
-                matches::check_descent(self, branch, get_id(tip), &built.new_manifests, ids)?;
+                diverged_branches.insert(branch.clone());
             }
         }
         let tips = (plan.tips.into_iter())
@@ -216,6 +223,7 @@ impl Bridge<'_> {
             imported_count: built.new_manifests.len(),
             existing_count: built.ids.len() - built.new_manifests.len(),
             tips,
+            diverged_branches,
             refs: stream
                 .refs
                 .into_iter()
@@ -267,6 +275,8 @@ pub(crate) struct StoredCommits {
     existing_count: usize,
     /// The commit of each git branch, by its name in weir.
     tips: BTreeMap<String, Id>,
+    /// The protected branches whose divergence is allowed, and whose tip is no new commit.
+    diverged_branches: BTreeSet<String>,
     matches: ImportMatches,
     /// The commit of each ref, if it names one.
     pub refs: BTreeMap<String, Option<Id>>,
@@ -291,6 +301,7 @@ impl StoredCommits {
             branches: branches::update_heads(
                 bridge,
                 std::mem::take(&mut self.tips),
+                &self.diverged_branches,
                 &self.matches,
                 sink,
                 &mut self.warnings,

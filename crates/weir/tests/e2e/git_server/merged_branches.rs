@@ -212,6 +212,47 @@ fn import_refuses_a_source_whose_dropped_commit_a_forced_push_has_kept() {
 }
 
 #[test]
+fn allowed_divergence_ends_the_refusals_also_without_a_new_commit() {
+    for (is_forced_push, clone_options) in [
+        (true, &[][..]),
+        (false, &[]),
+        (true, &["--branch", "main", "--depth", "1"]),
+    ] {
+        let (cluster, agent, _server, person) = start_repository(2);
+        let import_arguments = ["git", "import", "../person", "--push"];
+        let dropped_id = person.commit_file("dropped", "");
+        person.run_git(&["push"]);
+        person.run_git(&["reset", "--hard", "HEAD~1"]);
+        if is_forced_push {
+            person.commit_file("first", "");
+            person.run_git(&["push", "--force"]);
+        }
+        agent.run_json(&["pull"]);
+        agent.run_json(&["checkout", "main"]);
+        agent.run_json(&["revert", &dropped_id, "--push"]);
+        let importer = cluster.clone_agent("importer", clone_options);
+        (importer.try_json(&import_arguments)).expect_error(1, "invalid_state");
+        importer.run_json(&["git", "import", "../person", "--allow-divergence"]);
+        for _ in 0..2 {
+            importer.run_json(&[&import_arguments[..], &["--allow-divergence"]].concat());
+        }
+        importer.run_json(&import_arguments);
+        person.commit_file("second", "");
+        importer.run_json(&import_arguments);
+
+        agent.run_json(&["pull"]);
+        agent.run_json(&["checkout", "main"]);
+        let has_files =
+            ["dropped", "first", "second"].map(|path| agent.directory.join(path).exists());
+        assert_eq!(has_files, [false, is_forced_push, true]);
+        wait_until("main has no fork", || {
+            agent.run_json(&["pull"]);
+            list_open_heads(&agent, "main").len() == 1
+        });
+    }
+}
+
+#[test]
 fn report_of_a_landing_names_the_git_id_of_its_merge() {
     let (_cluster, agent, _server, person) = start_repository(2);
     agent.write_file("agent", "");
