@@ -199,13 +199,7 @@ impl IndexState {
         let reflog = Reflog::read(files, record)?;
         let mut resets = list_resets(&reflog, record, graph, &mut state.unrelated_rebases)?;
         if let Some(tree) = base_tree {
-            resets.extend(find_undone_move(
-                files,
-                record,
-                graph,
-                &reflog,
-                (&diff, tree),
-            )?);
+            resets.extend(find_undone_move(files, record, graph, &reflog, tree)?);
         }
         state.reset_files = list_reset_files(files, record, graph, (&reflog, &resets), &diff)?;
         state.submodule_changes = list_submodule_changes(&diff, base_tree, record, graph)?;

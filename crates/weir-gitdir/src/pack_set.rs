@@ -4,15 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use gix_object::Kind;
 use serde::{Deserialize, Serialize};
 use weir_os::files::{allow_absence, sync_directory};
 
 use crate::files::Files;
-use crate::objects::hash_object;
 use crate::pack::{PACK_DIRECTORY, Pack};
-use crate::refs::encode_id_lines;
-use crate::replacements::encode_shallow_commit;
+use crate::shallow::disable_local_clones;
 use crate::shared::SharedState;
 
 /// An update that leaves more private packs than this has them pruned.
@@ -22,7 +19,6 @@ pub(crate) const MAX_PRIVATE_PACK_COUNT: usize = 15;
 pub const ALTERNATE_DIRECTORY: &str = "git-packs";
 /// Where a sandbox's `.git` has a read-only mount of that directory, so that a copy of the `.git` is whole.
 pub const LINK_MOUNT_DIRECTORY: &str = "weir-objects";
-const SHALLOW_FILE: &str = "shallow";
 const ALTERNATES_FILE: &str = "objects/info/alternates";
 
 /// Returns the directories with the packs of `files`. The last has the links.
@@ -68,22 +64,6 @@ pub(crate) fn create_pack_directories(files: &Files) -> io::Result<()> {
         files.replace_file(ALTERNATES_FILE, &[line.as_bytes(), &text].concat())?;
     }
     disable_local_clones(files)
-}
-
-/// Makes `git clone` of a sandbox's tree copy the objects. It would otherwise borrow the alternate, whose packs weir
-/// deletes. git does so for any repository with a `shallow` file.
-pub(crate) fn disable_local_clones(files: &Files) -> io::Result<()> {
-    if files.alternate_path.is_none() {
-        return Ok(());
-    }
-    // A power loss can leave the file empty or zeros.
-    match files.read_file(SHALLOW_FILE)?.unwrap_or_default()[..] {
-        [] | [0, ..] => {
-            let id = hash_object(Kind::Commit, &encode_shallow_commit())?;
-            files.replace_without_sync(SHALLOW_FILE, &encode_id_lines([id]))
-        }
-        _ => Ok(()),
-    }
 }
 
 /// A part of the record. The packs hold every object that the record's commits reach.

@@ -76,7 +76,7 @@ pub(crate) fn find_used_commits(
     Ok(used_ids)
 }
 
-fn is_index(files: &Files, path: &Path) -> bool {
+pub(crate) fn is_index(files: &Files, path: &Path) -> bool {
     path.ends_with("index")
         && (path.parent() == Some(&files.path)
             || path.ancestors().nth(2) == Some(&files.join("worktrees")))

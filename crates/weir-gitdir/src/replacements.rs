@@ -9,7 +9,6 @@ use gix_hash::ObjectId;
 use gix_object::Kind;
 use weir_format::Id;
 
-use crate::HASH_KIND;
 use crate::graph::CommitGraph;
 use crate::objects::ObjectCache;
 use crate::record::CommitRecord;
@@ -17,8 +16,6 @@ use crate::record::CommitRecord;
 pub(crate) const REPLACEMENT_PREFIX: &str = "refs/replace/";
 /// The header that marks a replacement as weir's, and keeps it from being any other commit.
 const REPLACEMENT_HEADER: &str = "weir-replaces";
-/// No object has this id, so its replacement changes no history.
-const UNUSED_ID: &str = "0000000000000000000000000000000000000001";
 /// The author and committer of each commit that stands for no single manifest.
 pub(crate) const IDENTITY: &str = "weir <weir>";
 
@@ -80,23 +77,6 @@ pub(crate) fn write_replacements(
         refs.insert(name, objects.write_object(Kind::Commit, &object)?);
     }
     Ok(refs)
-}
-
-/// Returns the commit that a sandbox's `shallow` file names. It is in no history, so that file hides no parent.
-pub(crate) fn encode_shallow_commit() -> Vec<u8> {
-    let tree_id = ObjectId::empty_tree(HASH_KIND);
-    format!(
-        "tree {tree_id}\nauthor {IDENTITY} 1 +0000\ncommitter {IDENTITY} 1 +0000\n{REPLACEMENT_HEADER} {UNUSED_ID}\n\n\
-         weir: this empty commit makes `git clone` copy the objects\n"
-    )
-    .into_bytes()
-}
-
-/// Writes [`encode_shallow_commit`], and returns its ref. `git gc` deletes a `shallow` file that names no reachable commit.
-pub(crate) fn write_shallow_commit(objects: &mut ObjectCache) -> io::Result<(String, ObjectId)> {
-    objects.write_object(Kind::Tree, b"")?;
-    let id = objects.write_object(Kind::Commit, &encode_shallow_commit())?;
-    Ok((format!("{REPLACEMENT_PREFIX}{UNUSED_ID}"), id))
 }
 
 /// Whether the ref `name` is a replacement that weir wrote, or one whose object was lost with a pack.

@@ -25,9 +25,7 @@ use crate::reflog::read_last_reflog_entry;
 use crate::refs::{
     BRANCH_PREFIX, GitHead, MERGE_HEAD_FILE, Refs, encode_id_lines, is_valid_ref_name,
 };
-use crate::replacements::{
-    REPLACEMENT_PREFIX, is_own_replacement, write_replacements, write_shallow_commit,
-};
+use crate::replacements::{REPLACEMENT_PREFIX, is_own_replacement, write_replacements};
 use crate::tree::TreeBuilder;
 use crate::{MAIN_BRANCH, Result, Target, TreePath};
 
@@ -97,7 +95,11 @@ pub(crate) fn prepare_refs(
     files.update_optional_file(MERGE_HEAD_FILE, &merge_head)?;
     if has_moved {
         reset_command_state(files, record, target)?;
-        record.previous_head = old.head.commit.map(|commit| PreviousHead {
+        let previous_id = match old.head.commit == head.commit {
+            true => record.previous_head.map(|previous| previous.commit),
+            false => old.head.commit,
+        };
+        record.previous_head = previous_id.map(|commit| PreviousHead {
             commit,
             move_time: SystemTime::now(),
         });
@@ -243,9 +245,6 @@ impl LinkedHistory {
         let graph = CommitGraph::open(files, record);
         let landed_ids = &self.ancestry.landed_ids;
         self.replacements = write_replacements(&record.commits, landed_ids, &mut trees.objects)?;
-        if files.alternate_path.is_some() {
-            (self.replacements).extend([write_shallow_commit(&mut trees.objects)?]);
-        }
         // A graft ends when `git gc` has deleted its private commit.
         for &[id, graft_id] in record.grafts.iter().filter(|[id, _]| graph.contains(*id)) {
             self.written

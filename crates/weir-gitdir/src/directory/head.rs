@@ -9,7 +9,6 @@ use crate::record::{Ancestry, Record};
 use crate::reflog::Reflog;
 use crate::refs::{BRANCH_PREFIX, GitHead, read_squashed_commit};
 use crate::replays::{find_merged_copy, find_replayed_commit};
-use crate::squashes::{find_committed_squash, find_copied_commit};
 use crate::{Error, MAIN_BRANCH, Position, Result};
 
 /// A change that git has made to what is checked out.
@@ -37,7 +36,12 @@ impl GitDirectory {
         let head = self.read_head()?;
         if let Some(squashed_id) = read_squashed_commit(&self.files)? {
             let graph = CommitGraph::open(&self.files, &self.record);
-            if let Some(id) = find_copied_commit(&self.record, &graph, squashed_id)? {
+            let copy_id =
+                match graph.find_foreign_commit(&[squashed_id], &self.record.directory_id)? {
+                    None => find_merged_copy(&self.record, &graph, &[squashed_id])?,
+                    id => id,
+                };
+            if let Some(id) = copy_id {
                 return Err(Error::MergedCopy(id));
             }
         }
@@ -81,9 +85,6 @@ impl GitDirectory {
             if !parents.is_empty()
                 && let Some(id) = find_merged_copy(&self.record, &graph, &start_ids)?
             {
-                return Err(Error::MergedCopy(id));
-            }
-            if let Some(id) = find_committed_squash(&self.files, &self.record, &graph, commit)? {
                 return Err(Error::MergedCopy(id));
             }
             // Several manifests can be one commit, so the same bases keep the same position.

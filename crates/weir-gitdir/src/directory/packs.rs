@@ -10,9 +10,10 @@ use weir_history::History;
 use weir_os::confinement::run_unconfined;
 
 use super::GitDirectory;
-use crate::pack_set::{ALTERNATE_DIRECTORY, MAX_PRIVATE_PACK_COUNT, disable_local_clones};
+use crate::pack_set::{ALTERNATE_DIRECTORY, MAX_PRIVATE_PACK_COUNT};
 use crate::prune::PackMaintenance;
 use crate::record::{RECORD_VERSION, Record};
+use crate::shallow::disable_local_clones;
 use crate::tree::TreeBuilder;
 use crate::{Result, SharedPacks};
 

@@ -94,6 +94,11 @@ fn land_keeps_a_git_commit_that_ends_while_it_waits_for_the_hubs() {
 /// Runs a `git commit` of an edit around `weir checkout main`. git reads the index before it locks it, and runs the
 /// fsmonitor hook in between.
 fn race_commit_with_checkout(bob: &Agent) {
+    race_commit_with_checkouts(bob, "", &[]);
+}
+
+/// As [`race_commit_with_checkout`], with more `options` for git, and then a checkout of each of `new_branches`.
+fn race_commit_with_checkouts(bob: &Agent, options: &str, new_branches: &[&str]) {
     bob.write_file("library.txt", "private\n");
     bob.run_git("add library.txt");
     // The hook blocks for at most 60 s. Its failure makes git examine every file.
@@ -102,12 +107,16 @@ fn race_commit_with_checkout(bob: &Agent) {
         exit 1";
     write_hook(bob, "pause", script);
     std::thread::scope(|scope| {
-        let command_line = "-c core.fsmonitor=.git/hooks/pause commit --message private";
-        let git = scope.spawn(|| bob.try_git(command_line));
+        let command_line =
+            format!("-c core.fsmonitor=.git/hooks/pause commit --message private {options}");
+        let git = scope.spawn(move || bob.try_git(command_line.trim_end()));
         wait_until("git has read the index", || {
             bob.directory.join(".git/paused").exists()
         });
         bob.run_json(&["checkout", "main"]);
+        for branch in new_branches {
+            bob.run_json(&["checkout", "--new-branch", branch]);
+        }
         bob.write_file(".git/resumed", "");
         let stderr = git.join().unwrap().stderr;
         assert!(stderr.contains("cannot lock ref"), "{stderr}");
@@ -161,6 +170,93 @@ fn commit_takes_the_edit_of_a_racing_git_commit_and_a_later_deliberate_undo() {
     bob.run_git("commit --message undo");
     let result = bob.run_json(&["commit", "-m", "Undo"]);
     assert_eq!(result["changed_file_count"], 1);
+}
+
+/// Returns whether `weir commit` refuses a landed file that `git restore` has reverted after a race. `commands` follow that.
+fn is_reverted_file_refused(options: &str, new_branches: &[&str], commands: &[&str]) -> bool {
+    let (cluster, alice) = start_project();
+    let bob = cluster.clone_agent("bob", &[]);
+    land_task(&alice, "first", &["source/main.txt"]);
+    bob.run_json(&["pull"]);
+    race_commit_with_checkouts(&bob, options, new_branches);
+    for command in ["restore source"].iter().chain(commands) {
+        bob.run_git(command);
+    }
+    let outcome = bob.try_json(&["commit", "-m", "Task"]);
+    outcome.exit_status != Some(0)
+        && get_string(&outcome.expect_error(1, "invalid_state"), "message")
+            .contains("source/main.txt")
+}
+
+#[test]
+fn racing_git_commit_is_recognized_after_a_reset_as_an_amendment_and_across_a_new_branch() {
+    assert!(is_reverted_file_refused("", &[], &["reset"]));
+    assert!(is_reverted_file_refused("--amend", &[], &[]));
+    assert!(is_reverted_file_refused("", &["task"], &[]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: git gc hides a racing commit")]
+fn racing_git_commit_is_recognized_after_git_gc() {
+    assert!(
+        is_reverted_file_refused("", &[], &["gc"]),
+        "known issue: git gc hides a racing commit"
+    );
+}
+
+#[test]
+fn other_commit_on_the_previous_head_is_not_taken_for_a_racing_one() {
+    const SIDE_COMMIT: &str = "-C ../side commit --all --message Work";
+    const REMOVALS: [&str; 2] = ["worktree remove ../side", "branch -D side"];
+    let failed_commit = "commit --message Work";
+    for commands in [
+        &[SIDE_COMMIT, "rm new.txt"][..],
+        &[failed_commit, SIDE_COMMIT, "rm new.txt"],
+        &[
+            SIDE_COMMIT,
+            "read-tree -u --reset side",
+            "commit --message Work",
+        ],
+        &[
+            SIDE_COMMIT,
+            "cherry-pick side",
+            REMOVALS[0],
+            REMOVALS[1],
+            "rm new.txt",
+            "commit --message Work",
+        ],
+        &[
+            failed_commit,
+            "commit-tree -m Snapshot -p side HEAD^{tree}",
+            "rm new.txt",
+        ],
+        &[
+            "commit-tree -m Work -p side side^{tree}",
+            "rm new.txt",
+            "commit --message Work",
+        ],
+    ] {
+        let (cluster, _alice) = start_project();
+        let bob = cluster.clone_agent("bob", &[]);
+        start_task(&bob, "task");
+        bob.run_git("commit --allow-empty --message Earlier");
+        bob.run_git("worktree add -b side ../side");
+        bob.write_file("../side/library.txt", "side\n");
+        bob.write_file("new.txt", "new\n");
+        bob.run_json(&["commit", "-m", "Add"]);
+        for (index, &command) in commands.iter().enumerate() {
+            // The first command has nothing to commit.
+            let expects_success = (index, command) != (0, failed_commit);
+            let outcome = bob.try_git(command);
+            assert_eq!(
+                outcome.exit_status == Some(0),
+                expects_success,
+                "{outcome:?}"
+            );
+        }
+        bob.run_json(&["commit", "-m", "Remove"]);
+        assert_eq!(bob.run_git("ls-tree HEAD new.txt"), "", "{commands:?}");
+    }
 }
 
 #[test]

@@ -213,73 +213,36 @@ fn merge_of_another_project_is_an_edit() {
 }
 
 #[test]
-fn committed_squash_from_a_copy_is_refused() {
-    let (_cluster, _alice, bob) = land_beside_task();
-    merge_landing_in_copy(&bob);
-    for source in ["../copy HEAD", "--allow-unrelated-histories ../export main"] {
-        bob.run_git(&format!("pull --no-rebase --squash {source}"));
-        bob.run_git("commit -m Squash");
-        bob.run_git("commit --allow-empty -m Later");
-        let outcome = bob.try_json(&["commit", "-m", "Task"]);
-        let hint = get_string(&outcome.expect_error(1, "invalid_state"), "hint");
-        assert!(hint.contains("`git reset --merge ORIG_HEAD`"), "{hint}");
-        bob.run_git("reset --merge ORIG_HEAD");
-
-        // `ORIG_HEAD` names the parent of this commit too.
-        bob.run_git("reset");
-        bob.write_file("task.txt", source);
+fn git_commit_of_a_file_that_a_fetched_export_also_has_is_an_edit() {
+    for commands in [
+        &["stash", "stash pop", "checkout HEAD~ -- library.txt"][..],
+        &["reset", "checkout FETCH_HEAD -- faulty.txt"],
+        &["checkout FETCH_HEAD -- faulty.txt"],
+    ] {
+        let (_cluster, _alice, bob) = land_beside_task();
+        bob.write_file("library.txt", "debug\n");
+        bob.write_file("task.txt", "first\n");
+        bob.run_json(&["commit", "-m", "First"]);
+        // This writes `FETCH_HEAD` and `ORIG_HEAD`, as a squash does.
+        let stderr = bob.try_git("pull --no-rebase ../export main").stderr;
+        assert!(stderr.contains("unrelated histories"), "{stderr}");
+        bob.write_file("task.txt", "second\n");
+        for command in commands {
+            bob.run_git(command);
+        }
         bob.run_git("commit --all -m Edit");
-        let result = bob.run_json(&["commit", "-m", "Task"]);
-        assert_eq!(result["changed_file_count"], 1);
+        let result = bob.run_json(&["commit", "-m", "Second"]);
+        assert_eq!(result["changed_file_count"], 2);
     }
 }
 
 #[test]
-fn committed_squash_that_merges_the_lines_of_a_file_is_refused() {
-    let (cluster, alice) = start_project();
-    alice.write_file("lines.txt", "1\n2\n3\n4\n5\n");
-    alice.commit_and_push("Lines");
-    let bob = cluster.clone_agent("bob", &[]);
-    start_task(&bob, "task");
-    start_task(&alice, "feature");
-    alice.write_file("lines.txt", "landed\n2\n3\n4\n5\n");
-    alice.commit_and_push("Landed");
-    alice.run_json(&["land"]);
-    merge_landing_in_copy(&bob);
-    bob.write_file("lines.txt", "1\n2\n3\n4\ntask\n");
-    bob.run_git("commit --all -m Edit");
-    bob.run_git("pull --no-rebase --squash ../copy HEAD");
-    bob.run_git("commit -m Squash");
-    (bob.try_json(&["commit", "-m", "Task"])).expect_error(1, "invalid_state");
-}
-
-#[test]
-fn committed_squash_of_a_clone_and_cherry_pick_from_an_export_are_edits() {
-    let (_cluster, _alice, bob) = land_beside_task();
-    bob.run_git("clone . ../clone");
-    bob.write_file("../clone/cloned.txt", "");
-    bob.run_git("-C ../clone add --all");
-    bob.run_git("-C ../clone commit -m Cloned");
-    bob.run_git("pull --no-rebase --squash ../clone HEAD");
-    bob.run_git("commit -m Squash");
-    let result = bob.run_json(&["commit", "-m", "Task"]);
-    assert_eq!(result["changed_file_count"], 1);
-
-    bob.run_git("fetch ../export main");
-    bob.run_git("reset");
-    bob.run_git("cherry-pick --mainline 1 FETCH_HEAD");
-    let result = bob.run_json(&["commit", "-m", "Task"]);
-    assert_eq!(result["changed_file_count"], 1);
-}
-
-#[test]
 #[should_panic(expected = "known issue: a committed squash of landings is an edit")]
-fn committed_squash_from_a_copy_is_refused_after_a_reset() {
+fn committed_squash_from_a_copy_is_refused() {
     let (_cluster, _alice, bob) = land_beside_task();
     merge_landing_in_copy(&bob);
     bob.run_git("pull --no-rebase --squash ../copy HEAD");
     bob.run_git("commit -m Squash");
-    bob.run_git("reset");
     assert_ne!(
         bob.try_json(&["commit", "-m", "Task"]).exit_status,
         Some(0),

@@ -243,6 +243,30 @@ fn copies_and_clones_of_a_sandboxs_tree_stay_whole_after_its_removal() {
 }
 
 #[test]
+fn no_ref_of_a_sandbox_reaches_its_shallow_commit() {
+    let Some(host) = Host::start() else { return };
+    let script = "git init -q --bare .git/remote; git push -q --mirror .git/remote
+        git clone -q --mirror . .git/mirror; git -C .git/mirror rev-parse --is-shallow-repository
+        git rev-list --all | grep -c -f .git/shallow || true";
+    assert_eq!(host.add_sandbox("agent").run_script(script), "false\n0\n");
+}
+
+#[test]
+fn any_command_makes_an_absent_or_empty_shallow_file_outlast_git_gc() {
+    let Some(host) = Host::start() else { return };
+    let sandbox = host.add_sandbox("agent");
+    for command in ["rm", "truncate --size=0"] {
+        let script = format!(
+            "id=$(cat .git/shallow); rm -f .git/WEIR_SHALLOW .git/logs/WEIR_SHALLOW; git gc -q --prune=now
+            if git cat-file -e $id 2> /dev/null; then echo 'the commit remains'; fi
+            touch .git/shallow; {command} .git/shallow
+            weir status > /dev/null; git gc -q --prune=now; git fsck --strict --no-dangling; wc -l < .git/shallow"
+        );
+        assert_eq!(sandbox.run_script(&script), "1\n");
+    }
+}
+
+#[test]
 fn clone_directly_after_git_gc_borrows_no_objects() {
     let Some(host) = Host::start() else { return };
     let sandbox = host.add_sandbox("agent");
