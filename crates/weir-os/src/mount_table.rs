@@ -24,6 +24,18 @@ pub struct Submount<'a> {
     pub path: &'a Path,
     /// Those of the mounts below it that show files of the outer mount's file system, relative to `path`.
     pub bound_paths: Vec<&'a Path>,
+    /// Set if the topmost mount at `path` itself shows files of the outer mount.
+    pub bind: Option<InternalBind<'a>>,
+}
+
+/// A bind mount of one path of a mount to another, or to itself.
+pub struct InternalBind<'a> {
+    /// The id of the bind mount.
+    pub id: u64,
+    /// Relative to the root of the file system.
+    pub source_path: &'a Path,
+    /// Whether the bind mount is read-only.
+    pub is_read_only: bool,
 }
 
 /// The file that a path leads to.
@@ -76,7 +88,20 @@ impl MountTable {
         let submounts = mount_points.into_iter().filter_map(|mount_point| {
             let bound_paths =
                 (binds.iter()).filter_map(|bind| bind.mount_point.strip_prefix(mount_point).ok());
+            let find_child = |parent_id| {
+                (self.0.iter())
+                    .rfind(|mount| mount.parent_id == parent_id && mount.mount_point == mount_point)
+            };
+            let top = std::iter::successors(find_child(id), |mount| find_child(mount.id)).last()?;
+            let bind = (top.source_path.strip_prefix("/").ok())
+                .filter(|_| top.device == outer.device)
+                .map(|source_path| InternalBind {
+                    id: top.id,
+                    source_path,
+                    is_read_only: top.is_read_only,
+                });
             Some(Submount {
+                bind,
                 path: mount_point.strip_prefix(&outer.mount_point).ok()?,
                 bound_paths: bound_paths.collect(),
             })

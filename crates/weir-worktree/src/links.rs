@@ -142,7 +142,8 @@ impl<'a> TreeRegistry<'a> {
         Ok(roots)
     }
 
-    /// Finds the mounted trees whose servers do not answer, without a request through their mounts.
+    /// Finds the mounted trees whose servers do not answer, without a request through their mounts. The trees in such a
+    /// tree are included, with an empty state.
     pub fn find_paused_trees(&self) -> Result<PausedTrees> {
         let text = fs::read("/proc/thread-self/mountinfo").unwrap_or_default();
         let table = MountTable::parse(&text);
@@ -150,15 +151,21 @@ impl<'a> TreeRegistry<'a> {
         for entry in self.list_entries()? {
             roots.extend(resolve_link(&entry)?);
         }
-        roots.retain(|root| {
+        let is_mounted = |root| {
             table
                 .as_ref()
                 .is_some_and(|table| table.count_mounts_at(root) > 0)
-        });
+        };
         let (mut trees, mut views) = (PausedTrees::new(), BTreeMap::new());
         for root in &roots {
+            // An outer tree precedes those in it.
+            if root.ancestors().any(|path| trees.contains_key(path)) {
+                trees.insert(root.clone(), TreeState::default());
+                continue;
+            }
             // The caller reports the error of a tree that cannot be examined, when it uses that.
-            if let (Some(parent), Some(name)) = (root.parent(), root.file_name())
+            if is_mounted(root)
+                && let (Some(parent), Some(name)) = (root.parent(), root.file_name())
                 && let Ok(view) =
                     (views.entry(parent)).or_insert_with(|| UncoveredDirectory::open(parent))
                 && let uncovered_root = view.get_path().join(name)

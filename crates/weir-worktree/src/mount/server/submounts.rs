@@ -1,6 +1,7 @@
 //! Gives a new mount the mounts that are below the dead one, which are detached with that
 //! (journal/design/replacing-a-dead-mount.md).
 
+use std::cell::LazyCell;
 use std::ffi::OsString;
 use std::fs;
 use std::io;
@@ -20,7 +21,7 @@ use super::mounting::{
 use super::nodes::{NodeTable, ROOT};
 use super::succession::format_source;
 use crate::mount::MOUNT_DIRECTORY;
-use crate::mount::export::make_mounts_private;
+use crate::mount::export::{make_mounts_private, set_attributes};
 
 /// The type of the disconnected mount that replaces one which could not be copied.
 const LOST_FILE_SYSTEM_TYPE: &str = "fuse.weir-lost";
@@ -35,6 +36,11 @@ pub(in crate::mount) struct Submount {
 enum Replacement {
     /// A detached copy, with its own submounts.
     Copy(OwnedFd),
+    /// A bind of a path of the new mount. A copy would show the dead one.
+    Bind {
+        source_path: PathBuf,
+        is_read_only: bool,
+    },
     /// A dead mount with this source. The tree's state is in the outer one, so it needs a new server too.
     NestedTree(String),
     /// A disconnected mount, so that the path does not show the covered files. A lookup in the dead mount succeeds only
@@ -63,23 +69,39 @@ impl Submount {
             return Ok(trees.collect());
         }
         submounts.retain(|mount| mount.path != METADATA_DIRECTORY && mount.path != ".git");
-        let submounts = submounts.into_iter().map(|mount| {
-            let root = open_below(dead_mount, mount.path);
-            let replacement = if mount.bound_paths.contains(&METADATA_DIRECTORY.as_ref()) {
+        let tree_paths = LazyCell::new(list_mounted_trees);
+        let mut pending = Vec::from_iter(
+            submounts
+                .into_iter()
+                .map(|mount| (mount.path.to_owned(), mount)),
+        );
+        let mut submounts = Vec::new();
+        while let Some((path, mount)) = pending.pop() {
+            let root = open_below(dead_mount, &path);
+            let replacement = if let Some(bind) = mount.bind {
+                let children = table.list_submounts(bind.id).into_iter();
+                pending.extend(children.map(|child| (path.join(child.path), child)));
+                Replacement::Bind {
+                    source_path: bind.source_path.to_owned(),
+                    is_read_only: bind.is_read_only,
+                }
+            } else if mount.bound_paths.contains(&METADATA_DIRECTORY.as_ref())
+                || tree_paths.contains(&path)
+            {
+                // Its dead mount has no `.weir` until its server has replaced that.
                 Replacement::NestedTree(format_source(root.as_ref().ok()))
             } else {
                 root.and_then(copy_mounts).map_or_else(
                     |error| {
-                        tracing::warn!(%error, path = %mount.path.display(), "cannot keep a mount");
+                        tracing::warn!(%error, path = %path.display(), "cannot keep a mount");
                         Replacement::Lost
                     },
                     Replacement::Copy,
                 )
             };
-            let path = mount.path.to_owned();
-            Self { path, replacement }
-        });
-        Ok(submounts.collect())
+            submounts.push(Self { path, replacement });
+        }
+        Ok(submounts)
     }
 
     pub(super) fn is_nested_tree(&self) -> bool {
@@ -97,6 +119,14 @@ impl Submount {
 
     fn attach(&self, staging_path: &Path) -> io::Result<()> {
         let (file_system_type, source, is_copy) = match &self.replacement {
+            Replacement::Bind {
+                source_path,
+                is_read_only,
+            } => {
+                let paths = [staging_path, source_path, &self.path].map(Path::to_owned);
+                let is_read_only = *is_read_only;
+                return run_isolated(move || bind_below(&paths, is_read_only));
+            }
             // The isolated thread has none of the process's descriptors.
             Replacement::Copy(copy) => ("", format!("/proc/self/fd/{}", copy.as_raw_fd()), true),
             Replacement::NestedTree(source) => (FILE_SYSTEM_TYPE, source.clone(), false),
@@ -129,6 +159,33 @@ pub(super) fn list_mounted_trees(table: &NodeTable) -> Vec<PathBuf> {
 fn open_below(root: &OwnedFd, path: &Path) -> io::Result<OwnedFd> {
     let (flags, resolve_flags) = (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::NO_SYMLINKS);
     Ok(openat2(root, path, flags, Mode::empty(), resolve_flags)?)
+}
+
+/// Binds `source_path` to `target_path`, which are relative to `root`.
+fn bind_below(
+    [root, source_path, target_path]: &[PathBuf; 3],
+    is_read_only: bool,
+) -> io::Result<()> {
+    let root = super::open_path(root)?;
+    let source = open_below(&root, &Path::new(".").join(source_path))?;
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE
+        | OpenTreeFlags::OPEN_TREE_CLOEXEC
+        | OpenTreeFlags::AT_EMPTY_PATH;
+    let mount = open_tree(source, "", flags)?;
+    let attributes = if is_read_only {
+        libc::MOUNT_ATTR_RDONLY
+    } else {
+        0
+    };
+    set_attributes(&mount, attributes, 0, libc::MS_PRIVATE)?;
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+    Ok(move_mount(
+        mount,
+        "",
+        open_below(&root, target_path)?,
+        "",
+        flags,
+    )?)
 }
 
 fn copy_mounts(root: OwnedFd) -> io::Result<OwnedFd> {

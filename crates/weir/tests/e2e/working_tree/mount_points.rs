@@ -260,6 +260,59 @@ fn replace_server_above(paths: &[&str]) {
 }
 
 #[test]
+fn read_only_binds_of_a_tree_s_own_files_are_kept_when_its_server_is_replaced() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    leaf.run_json(&["daemon", "stop"]);
+    run_script(
+        &agent,
+        "mkdir -p manual/cache; echo text > manual/page; echo text > settings
+        mount --bind -o ro manual manual; mount --bind -o ro settings settings
+        mount -t tmpfs none manual/cache; echo kept > manual/cache/object",
+    );
+    for _ in 0..2 {
+        kill_server(&agent);
+        leaf.run_json(&["-C", agent.directory.to_str().unwrap(), "worktree", "mount"]);
+        for path in ["manual/page", "settings"] {
+            assert_eq!(agent.read_file(path), "text\n");
+            let error = fs::write(agent.directory.join(path), "").unwrap_err();
+            assert_eq!(error.kind(), std::io::ErrorKind::ReadOnlyFilesystem);
+        }
+        assert_eq!(agent.read_file("manual/cache/object"), "kept\n");
+    }
+    run_script(&agent, "umount manual/cache manual settings");
+}
+
+#[test]
+fn paused_server_does_not_block_the_listing_of_a_tree_in_its_mount() {
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    agent.run_json(&["worktree", "add", "nested"]);
+    leaf.run_json(&["daemon", "stop"]);
+    let pid = agent.read_file(".weir/mount/server.pid");
+    let pid = pid.trim().parse().unwrap();
+    send_signal(pid, Signal::STOP);
+    let (listing, has_answered) = std::thread::scope(|scope| {
+        let listing = scope.spawn(|| leaf.run_json(&["worktree", "list"]));
+        let deadline = Instant::now() + Duration::from_secs(40);
+        while !listing.is_finished() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        let has_answered = listing.is_finished();
+        send_signal(pid, Signal::CONT);
+        (listing.join().unwrap(), has_answered)
+    });
+    assert!(has_answered, "the listing waited for the server");
+    assert_eq!(listing["worktrees"].as_array().unwrap().len(), 3);
+}
+
+#[test]
 fn other_mounts_below_a_tree_are_kept_or_disconnected_when_its_server_is_replaced() {
     if !can_mount_trees() {
         return;
