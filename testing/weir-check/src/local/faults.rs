@@ -321,11 +321,18 @@ impl Injector<'_> {
     fn kill_daemon(&self, index: usize) -> Result<()> {
         let leaf = &self.leaves.machine.leaves[index];
         self.record_fault(Fault::Kill, &leaf.cli.node);
-        *leaf.daemon.lock() = None;
+        let was_child_killed = leaf.daemon.lock().take().is_some();
         // An upgrade or a mount's server may have started another.
         let directory = &leaf.cli.directory;
-        DetachedProcess::find(&directory.join(".weir/daemon.pid"), directory)
-            .map_or(Ok(()), DetachedProcess::kill)
+        let Some(daemon) = DetachedProcess::find(&directory.join(".weir/daemon.pid"), directory)
+        else {
+            return Ok(());
+        };
+        // The first daemon may have taken minutes to end, while this one served.
+        if was_child_killed {
+            self.record_fault(Fault::Kill, &leaf.cli.node);
+        }
+        daemon.kill()
     }
 
     fn kill_leaf(&mut self) -> Result<()> {
