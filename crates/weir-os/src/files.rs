@@ -2,11 +2,9 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
+use std::os::fd::{AsRawFd, IntoRawFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::mpsc::channel;
-use std::time::Duration;
 
 /// Turns the errors which say that a path names nothing, `ENOENT` and `ENOTDIR`, into `None`.
 /// Unlike [`Path::exists`] and [`Result::ok`], it keeps every other error.
@@ -33,44 +31,6 @@ pub fn close_file(file: File) -> io::Result<()> {
 pub fn start_writeback(file: &File) {
     // SAFETY: the descriptor is open, and the call takes no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-}
-
-/// Calls syncfs(2), on a thread whose only descriptor is `file` if that is possible.
-///
-/// The call waits for the writes of every process, for minutes on a busy disk, and no signal ends it. A killed process
-/// keeps the descriptors of that thread meanwhile, and with them their locks and connections.
-///
-/// After `timeout` it fails with [`io::ErrorKind::TimedOut`], and leaves that thread running.
-pub fn sync_file_system(file: BorrowedFd<'_>, timeout: Duration) -> io::Result<()> {
-    let descriptor = file.as_raw_fd();
-    let sync = move || {
-        // SAFETY: `file` keeps the descriptor open until this function returns, and after that the thread's own table does.
-        match unsafe { libc::syncfs(descriptor) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    };
-    let ((isolation_sender, isolation), (result_sender, result)) = (channel(), channel());
-    let isolate_and_sync = move || {
-        let (last, flags) = (libc::c_uint::MAX, libc::CLOSE_RANGE_UNSHARE);
-        // SAFETY: the call gives this thread its own table, and the thread uses no other descriptor.
-        let is_isolated =
-            unsafe { libc::syscall(libc::SYS_close_range, descriptor + 1, last, flags) } == 0;
-        if is_isolated && descriptor > 0 {
-            // SAFETY: the table is this thread's own.
-            unsafe { libc::syscall(libc::SYS_close_range, 0, descriptor - 1, 0) };
-        }
-        let _ = isolation_sender.send(is_isolated);
-        let _ = result_sender.send(sync());
-    };
-    if std::thread::Builder::new().spawn(isolate_and_sync).is_err() {
-        return sync();
-    }
-    let timeout = match isolation.recv() {
-        Ok(true) => timeout,
-        _ => Duration::MAX,
-    };
-    (result.recv_timeout(timeout)).unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
 }
 
 /// Makes the creations, renames and removals in the directory `path` durable.

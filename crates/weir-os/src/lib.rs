@@ -3,6 +3,7 @@
 #![warn(missing_docs, unreachable_pub, clippy::needless_for_each)]
 
 pub mod confinement;
+pub mod file_system_sync;
 pub mod files;
 pub mod lease;
 pub mod memory;

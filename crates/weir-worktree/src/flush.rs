@@ -212,7 +212,7 @@ pub(crate) fn sync_files<'a>(
             FlushPriority::Canceled => return Err(Error::Interrupted),
             FlushPriority::Background => 1,
             _ if !has_timed_out && is_file_system_sync_faster(disk, remaining_paths.len()) => {
-                if let Some(outcome) = sync_file_system(disk, FILE_SYSTEM_SYNC_TIMEOUT) {
+                if let Some(outcome) = sync_file_system(disk, || FILE_SYSTEM_SYNC_TIMEOUT) {
                     return Ok(outcome);
                 }
                 has_timed_out = true;
@@ -267,7 +267,7 @@ fn sync_paths<'a>(
             }
             Ok(None) => {}
             Err(error) if error.is_permission_denied() => {
-                return Ok(sync_file_system(cursor.disk, Duration::MAX));
+                return Ok(sync_file_system(cursor.disk, || Duration::MAX));
             }
             Err(error) => return Err(error),
         }
@@ -334,8 +334,13 @@ fn sync_in_bulk(
             return Ok(Some(SyncOutcome::Failed(error)));
         }
     }
-    Ok(wait_for_low_dirty_data(disk, get_priority)
-        .then(|| sync_file_system(disk, Duration::MAX))
+    let get_timeout = || match get_priority() {
+        FlushPriority::Background => Duration::MAX,
+        FlushPriority::Canceled => Duration::ZERO,
+        _ => FILE_SYSTEM_SYNC_TIMEOUT,
+    };
+    Ok(wait_for_low_dirty_data(disk, &get_priority)
+        .then(|| sync_file_system(disk, get_timeout))
         .flatten())
 }
 
@@ -360,13 +365,17 @@ fn sync_displaced_inodes(
     get_priority: impl Fn() -> FlushPriority,
 ) -> Result<SyncOutcome> {
     let is_cheap = wait_for_low_dirty_data(disk, &get_priority);
-    let timeout = match get_priority() {
-        FlushPriority::Canceled => return Err(Error::Interrupted),
-        FlushPriority::Stopping if !is_cheap => return Err(Error::Interrupted),
+    // A background flush may still be in the call when its daemon stops, or its tree is removed.
+    let get_timeout = || match get_priority() {
+        FlushPriority::Canceled => Duration::ZERO,
+        FlushPriority::Stopping if !is_cheap => Duration::ZERO,
         FlushPriority::Stopping | FlushPriority::Exiting => FILE_SYSTEM_SYNC_TIMEOUT,
         FlushPriority::Background | FlushPriority::Awaited => Duration::MAX,
     };
-    sync_file_system(disk, timeout).ok_or(Error::Interrupted)
+    if get_timeout().is_zero() {
+        return Err(Error::Interrupted);
+    }
+    sync_file_system(disk, get_timeout).ok_or(Error::Interrupted)
 }
 
 /// Returns `None` for a removal or a symlink, which are synced with their directory.
@@ -382,9 +391,9 @@ fn open_path(cursor: &mut DirectoryCursor<'_>, path: &[u8]) -> Result<Option<Own
 }
 
 /// The root was opened before this process wrote any file, so the call reports each writeback error of those.
-/// Returns `None` if the call has not ended within `timeout`.
-fn sync_file_system(disk: &Disk, timeout: Duration) -> Option<SyncOutcome> {
-    match disk.system.sync_file_system(disk.root(), timeout) {
+/// Returns `None` if the call has not ended within `get_timeout()`.
+fn sync_file_system(disk: &Disk, get_timeout: impl Fn() -> Duration) -> Option<SyncOutcome> {
+    match disk.system.sync_file_system(disk.root(), &get_timeout) {
         Ok(has_ended) => has_ended.then_some(SyncOutcome::Durable),
         Err(error) => Some(SyncOutcome::Failed(Error::from_io(
             "sync the file system of",

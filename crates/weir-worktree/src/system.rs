@@ -58,8 +58,12 @@ pub(crate) trait System: Sync {
     /// Like an fsync, it reports a writeback error once.
     fn write_back_files(&self, files: &[OwnedFd]) -> io::Result<()>;
 
-    /// Returns whether the call has ended within `timeout`.
-    fn sync_file_system(&self, file: BorrowedFd<'_>, timeout: std::time::Duration) -> Result<bool>;
+    /// Returns whether the call has ended within `get_timeout()`, which may change meanwhile.
+    fn sync_file_system(
+        &self,
+        file: BorrowedFd<'_>,
+        get_timeout: &dyn Fn() -> std::time::Duration,
+    ) -> Result<bool>;
 
     /// Returns the size of the dirty pages of the whole machine.
     fn read_dirty_bytes(&self) -> Option<u64>;
@@ -195,8 +199,12 @@ impl System for Linux {
         Ok(())
     }
 
-    fn sync_file_system(&self, file: BorrowedFd<'_>, timeout: std::time::Duration) -> Result<bool> {
-        match weir_os::files::sync_file_system(file, timeout)
+    fn sync_file_system(
+        &self,
+        file: BorrowedFd<'_>,
+        get_timeout: &dyn Fn() -> std::time::Duration,
+    ) -> Result<bool> {
+        match weir_os::file_system_sync::sync_file_system(file, get_timeout)
             .map_err(|error| Errno::from_io_error(&error))
         {
             Ok(()) => Ok(true),

@@ -23,8 +23,20 @@ Two commands without a daemon had been running for 125 s, and had the same stack
 A large one then syncs its files one by one. At a process's end, one for a file that has left its path leaves the journal to the next process, as a kill does.
 The abandoned call can take a writeback error, which the kernel reports once; so can any other process's `syncfs`. The tests are in `slow_syncfs.rs`.
 
+**The third failure** came at a load of 150 to 290, and had two causes.
+
+- The checker killed a daemon, and waited 44 s for its thread in `syncfs`. A mount's server had started another daemon after 0.3 s, which served meanwhile. The checker then killed that one too, and recorded no fault.
+  So it blamed the first kill for failures at 60 to 67 s, which were 16 to 23 s after the second. It now records both kills. Its limits are unchanged.
+- After the second kill, the leaf's lock was held for 15 s, and then for 7 s. The history does not name the first holder. Under `strace`, one `status` after a kill waited for three calls of 5 s each:
+  in its recovery, in its large flush, and for a displaced file. The thread in `syncfs` now holds a read lock on the tree's root (`F_OFD_SETLK`), which lasts as long as the call, also in a killed process.
+  A flush that has another way starts no call while it sees such a lock. That costs two `fcntl` calls for each `syncfs`, and up to three more calls for the check.
+
+The same reading found that a background flush awaited the call without a bound, also after its daemon was told to stop or its tree was removed. `daemon stop --timeout 120` timed out, with the leaf locked and no socket.
+The timeout now follows the flush's priority while the call runs.
+
 **What stays.**
 
+- A tree without such a thread still waits for 5 s once, with the leaf's lock.
 - The process cannot be reaped until the call returns.
 - The call is still awaited without a bound for a file that cannot be opened, and where the next process could not tell whether the page cache has survived.
 - A killed process keeps the lock during an `fsync` of its own files, which took at most 0.24 s in those 300 kills. By the stacks there, it also waits for a request that a mount's server has already read, and so for a paused server.

@@ -227,7 +227,11 @@ impl System for SimulatedSystem {
         Linux.sync_file(file)
     }
 
-    fn sync_file_system(&self, file: BorrowedFd<'_>, _: std::time::Duration) -> Result<bool> {
+    fn sync_file_system(
+        &self,
+        file: BorrowedFd<'_>,
+        _: &dyn Fn() -> std::time::Duration,
+    ) -> Result<bool> {
         FAULTS.with_borrow_mut(|faults| faults.file_system_sync_count += 1);
         take_writeback_error()?;
         if is_simulating() {
