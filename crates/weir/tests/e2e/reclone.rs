@@ -189,10 +189,12 @@ fn clone_that_times_out_keeps_its_download_for_the_same_command() {
                 .args([&config_path, &agent.directory])
                 .run()
         };
-        assert_eq!(
-            run_clone(options).expect_error(4, "timeout")["resumable"],
-            true
-        );
+        // On a busy machine an attempt can time out before it has stored anything.
+        wait_until("a clone keeps its download", || {
+            let is_resumable = run_clone(options).expect_error(4, "timeout")["resumable"] == true;
+            assert_eq!(agent.directory.exists(), is_resumable);
+            is_resumable
+        });
         run_clone(&["--depth", "2"]).expect_error(1, "already_exists");
         wait_until("the clone is complete", || {
             run_clone(options).exit_status == Some(0)

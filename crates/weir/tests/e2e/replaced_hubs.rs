@@ -2,6 +2,7 @@
 
 use weir_lib::HubClient;
 use weir_node::{AdminConfig, ClientConfig, HubConfig};
+use weir_sync::Removal;
 
 use crate::backups::{accept_epoch, create_backup, run_backup, run_while_stopped};
 use crate::support::hubs::ChildProcess;
@@ -174,6 +175,7 @@ fn forced_removal_that_loses_a_landing_does_not_let_the_hubs_replace_the_backup(
 #[test]
 fn restored_cluster_removes_two_hubs_whose_addresses_were_used_again() {
     const NAMES: [&str; 2] = ["hub-4", "hub-5"];
+    const MEMBER_NAMES: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
     let cluster = Cluster::start(3);
     for name in NAMES {
         cluster
@@ -204,8 +206,24 @@ fn restored_cluster_removes_two_hubs_whose_addresses_were_used_again() {
     .expect_success();
     // The restored hubs acknowledge nothing before their start, which waits for hub-4 and hub-5.
     cluster.run_cluster_command(&["up", "--timeout", "8"]);
-    for name in ["hub-4", "hub-5", "hub-4"] {
-        cluster.run_cluster_command(&["remove-hub", name, "--force", "--timeout", "6"]);
+    let admin = AdminConfig::load(&cluster.get_directory().join("admin.toml")).unwrap();
+    let is_revoked = |name: &str, member: &str| {
+        HubClient::connect(&admin.client, member, TEST_TIMEOUT)
+            .and_then(|hub| hub.get_membership())
+            .is_ok_and(|membership| membership.get_removal(name) == Some(Removal::Revoked))
+    };
+    // Each removal ends with exit status 4, on a busy machine also before it has reached the hubs.
+    for name in NAMES {
+        wait_until(&format!("{name} is revoked"), || {
+            let outcome =
+                cluster.run_cluster_command(&["remove-hub", name, "--force", "--timeout", "6"]);
+            assert!(
+                matches!(outcome.exit_status, Some(0 | 4)),
+                "{}",
+                outcome.parse_json()
+            );
+            MEMBER_NAMES.iter().all(|member| is_revoked(name, member))
+        });
     }
     cluster.run_cluster_command(&["bootstrap"]).expect_success();
     for name in ["hub-5", "hub-4"] {

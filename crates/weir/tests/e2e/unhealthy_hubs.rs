@@ -98,15 +98,13 @@ fn leaf_without_a_preferred_hub_asks_the_same_one_each_time() {
         .args(&SCOPED_OPTIONS[..3])
         .run()
         .expect_success();
-    let mut counts = [0; 3];
+    let old_counts = Vec::from_iter(proxies.iter().map(Proxy::count_connections));
     for _ in 0..24 {
-        let old_bytes = Vec::from_iter(proxies.iter().map(Proxy::count_reply_bytes));
         reader.run_json(&["log", "--all", "--pushed-by", "default"]);
-        for (index, proxy) in proxies.iter().enumerate() {
-            counts[index] += usize::from(proxy.count_reply_bytes() > old_bytes[index]);
-        }
     }
-    // A busy machine can make a query dial a second hub too.
+    // A query dials a second hub too if the first is slow, and may end without a reply from the first.
+    let counts = proxies.iter().zip(old_counts);
+    let counts = Vec::from_iter(counts.map(|(proxy, count)| proxy.count_connections() - count));
     assert!(counts.iter().any(|&count| count >= 20), "{counts:?}");
 }
 

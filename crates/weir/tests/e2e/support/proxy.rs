@@ -33,6 +33,7 @@ struct ProxyState {
     reply_cutoff_bytes: AtomicU64,
     request_bytes: AtomicU64,
     reply_bytes: AtomicU64,
+    connection_count: AtomicU64,
     connection_filter: OnceLock<fn(usize) -> bool>,
     is_stopped: AtomicBool,
 }
@@ -55,6 +56,7 @@ impl Proxy {
             reply_cutoff_bytes: u64::MAX.into(),
             request_bytes: 0.into(),
             reply_bytes: 0.into(),
+            connection_count: 0.into(),
             connection_filter: OnceLock::new(),
             is_stopped: false.into(),
         });
@@ -70,6 +72,7 @@ impl Proxy {
                 .take_while(|_| !state.is_stopped.load(SeqCst))
                 .enumerate()
             {
+                state.connection_count.fetch_add(1, SeqCst);
                 if state
                     .connection_filter
                     .get()
@@ -104,6 +107,10 @@ impl Proxy {
     /// Closes each connection for whose index, from 0, `is_forwarded` is false.
     pub fn filter_connections(&self, is_forwarded: fn(usize) -> bool) {
         assert!(self.state.connection_filter.set(is_forwarded).is_ok());
+    }
+
+    pub fn count_connections(&self) -> u64 {
+        self.state.connection_count.load(SeqCst)
     }
 
     pub fn count_reply_bytes(&self) -> u64 {
