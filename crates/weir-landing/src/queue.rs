@@ -268,7 +268,9 @@ impl Queue {
         if !is_paused {
             self.start_sequencer(ledgers, host);
         }
-        if let Ok(writer) = &mut self.writer {
+        if !self.is_awaiting_protection()
+            && let Ok(writer) = &mut self.writer
+        {
             writer.start_job(&self.context, &self.branch, host);
         }
         self.start_slow_jobs(host)
@@ -388,6 +390,15 @@ impl Queue {
         self.record
             .as_ref()
             .map_or(BranchState::Unprotected, |record| record.state)
+    }
+
+    /// Whether an entry that needs no new manifest is about to protect the branch. The landings after it are written only
+    /// once it has committed: no leader closes an uncommitted landing on a branch that was never protected.
+    fn is_awaiting_protection(&self) -> bool {
+        let mut proposed_steps = self.proposed_steps.iter();
+        self.get_committed_state() == BranchState::Unprotected
+            && (proposed_steps.any(|(step, _)| matches!(step, Step::Propose(_)))
+                || matches!(self.unproposed_steps.front(), Some(Step::Propose(proposal)) if !proposal.has_new_artifact))
     }
 
     fn count_steps(&self) -> usize {

@@ -241,3 +241,40 @@ fn conflicting_landing_does_not_protect_its_branch() {
     assert_eq!(fixture.read_header(tip).parents, [head, clean]);
     assert_eq!(fixture.get_tip("release"), tip);
 }
+
+#[test]
+fn first_landing_that_never_commits_leaves_its_branch_unchanged() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "1")]);
+    fixture.host.is_finalized = true;
+    fixture.commit("release", &[root], &[("file", "2")]);
+    let source = fixture.commit("task", &[root], &[("other", "1")]);
+    let heads = fixture.list_open_heads();
+    fixture.submit(source, "release");
+    fixture.propose_all();
+    assert!(!fixture.host.entries.is_empty());
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert!(!fixture.records.contains_key("release"));
+    assert_eq!(fixture.list_open_heads(), heads);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the uncommitted first tip is an open head")]
+fn first_landing_that_never_commits_gives_an_abandoned_branch_no_head() {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "1")]);
+    fixture.host.is_finalized = true;
+    let abandoned = fixture.commit("release", &[root], &[("file", "2")]);
+    fixture.close_head(abandoned);
+    let source = fixture.commit("task", &[root], &[("other", "1")]);
+    let heads = fixture.list_open_heads();
+    fixture.submit(source, "release");
+    fixture.propose_all();
+    assert!(!fixture.host.entries.is_empty());
+    fixture.elect_leader();
+    fixture.run_until_idle();
+    assert_eq!(
+        fixture.list_open_heads(),
+        heads,
+        "known issue: the uncommitted first tip is an open head"
+    );
+}
