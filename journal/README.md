@@ -133,6 +133,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 | [removal-before-revocation](design/removal-before-revocation.md) | Every member stores a removal before the hub is revoked |
 | [renames](design/renames.md) | Choosing among renames |
 | [power-loss-on-one-host](design/power-loss-on-one-host.md) | The history checker under power losses |
+| [push-admission](design/push-admission.md) | Which pushes an overloaded hub refuses |
 | [repairing-main](design/repairing-main.md) | Finding and reverting the landings that break `main` |
 | [replacing-a-dead-mount](design/replacing-a-dead-mount.md) | Replacing the mount of a killed server |
 | [replication-design](design/replication-design.md) | How hubs replicate and acknowledge |

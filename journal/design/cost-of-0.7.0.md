@@ -19,3 +19,23 @@ No run had a failure or a wrong answer. Each had its own seed.
 **A search takes about 1.5 times as long,** and longer in the worst run. That is the price of exact reads. The handoff shows no change at the median of the runs, but three such runs would not show one of 20%, and the run with the slowest searches also had the slowest handoffs.
 
 Not measured: the later fixes of `git describe` and of a sandbox's `.git`, plain trees, and a confined token's landing, which the benchmark does not make.
+
+## The later fixes
+
+These include a read-ahead queue for each peer's frames, [the admission of pushes](push-admission.md), the sync of a new branch's name, and a shared leaf's links and accounts.
+5ff95518 and a7a1344f alternated three times on an idle machine of the same kind, without LTO:
+
+```sh
+weir-bench small-push --hub-cores 12 --rates 83,12000,32000 --duration 3 --seed $RANDOM
+weir-bench fleet local --shared --machines 6 --hubs 5 --duration 45 --warm-up 20 --search-share 0.05 --seed $RANDOM
+```
+
+| Three runs each | 5ff95518 | a7a1344f |
+|---|---|---|
+| Handoff, p50, ms | 147, 107, 115 | 119, 108, 118 |
+| Its p99, ms | 298, 166, 209 | 229, 164, 267 |
+| A lone push, p50, ms | 2.0, 2.6, 2.4 | 2.2, 2.3, 3.0 |
+| At 12,000 a second, p50, ms | 12.2, 8.6, 9.4 | 6.9, 8.0, 13.1 |
+| Pushes a second, of 32,000 offered | 15,400, 16,200, 18,200 | 18,800, 19,300, 14,400 |
+
+No run had a failure or a wrong answer. No difference exceeds the spread of the runs, which is about 20%.
