@@ -105,7 +105,15 @@ impl GitRepository<'_> {
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn())
-        .map_err(|error| make_error(format!("cannot start git in {:?}: {error}", self.0)))?;
+        .map_err(|error| {
+            use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+            let message = format!("cannot start git in {:?}: {error}", self.0);
+            match error.kind() {
+                NotFound | NotADirectory | PermissionDenied => make_error(message),
+                // A limit of descriptors, processes or memory is no fault of the input.
+                kind => io::Error::new(kind, message).into(),
+            }
+        })?;
         let (Some(stdin), Some(stdout), Some(mut stderr)) =
             (child.stdin.take(), child.stdout.take(), child.stderr.take())
         else {

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{Shutdown, shutdown};
 use weir_os::unix_socket::bind_unix_socket;
 
@@ -66,6 +67,11 @@ impl Drop for Listener {
     }
 }
 
+fn is_shut_down(socket: &UnixListener) -> bool {
+    let mut descriptors = [PollFd::new(socket, PollFlags::RDHUP)];
+    poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+}
+
 fn accept_connections(
     socket: &UnixListener,
     connections: &Connections,
@@ -88,6 +94,8 @@ fn accept_connections(
                 Ok(_) => {}
                 // The socket has been shut down.
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => break,
+                // Without a free descriptor, accept(2) fails before it looks at the socket.
+                Err(_) if is_shut_down(socket) => break,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection for a mounted tree");
                     thread::sleep(ACCEPT_RETRY_DELAY);

@@ -358,6 +358,26 @@ fn a_merge_keeps_the_conversion_of_a_file_that_already_had_the_lfs_attribute() {
 }
 
 #[test]
+fn export_that_cannot_start_git_for_lack_of_descriptors_fails_with_io() {
+    let (_cluster, agent) = crate::git_directory::start_project();
+    let mut failure_count = 0;
+    for limit in 6..20 {
+        let script = format!("ulimit -n {limit}; exec \"$0\" --json git export ../export-{limit}");
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_weir")]);
+        let outcome = command
+            .current_dir(&agent.directory)
+            .env_remove("WEIR_TOKEN")
+            .run();
+        if outcome.get_text().contains("cannot start git") {
+            outcome.expect_error(1, "io");
+            failure_count += 1;
+        }
+    }
+    assert!(failure_count > 0);
+}
+
+#[test]
 fn export_works_if_git_allows_only_explicit_bare_repositories() {
     let (cluster, agent) = crate::git_directory::start_project();
     let config_path = cluster.get_root().join("gitconfig");

@@ -313,6 +313,33 @@ fn paused_server_does_not_block_the_listing_of_a_tree_in_its_mount() {
 }
 
 #[test]
+fn server_without_a_free_descriptor_stops() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    if !can_mount_trees() {
+        return;
+    }
+    let cluster = Cluster::start(2);
+    let (leaf, agent) = add_mounted_tree(&cluster);
+    leaf.run_json(&["daemon", "stop"]);
+    let pid = agent.read_file(".weir/mount/server.pid");
+    let pid: u32 = pid.trim().parse().unwrap();
+    let limit = Rlimit {
+        current: Some(4),
+        maximum: Some(4),
+    };
+    prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+    // The running accept(2) has a descriptor already, and the next one fails.
+    weir_os::unix_socket::connect_unix_socket(&agent.directory.join(".weir/mount/control.sock"))
+        .unwrap();
+    wait_until("the server cannot accept", || {
+        (agent.read_file(".weir/mount.log")).contains("cannot accept")
+    });
+    send_signal(pid, Signal::TERM);
+    wait_until("the server has exited", || !is_process_running(pid));
+    leaf.run_json(&["-C", agent.directory.to_str().unwrap(), "worktree", "mount"]);
+}
+
+#[test]
 fn other_mounts_below_a_tree_are_kept_or_disconnected_when_its_server_is_replaced() {
     if !can_mount_trees() {
         return;
