@@ -324,14 +324,16 @@ fn server_without_a_free_descriptor_stops() {
     let pid = agent.read_file(".weir/mount/server.pid");
     let pid: u32 = pid.trim().parse().unwrap();
     let limit = Rlimit {
-        current: Some(4),
-        maximum: Some(4),
+        current: Some(3),
+        maximum: Some(3),
     };
     prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
-    // The running accept(2) has a descriptor already, and the next one fails.
-    weir_os::unix_socket::connect_unix_socket(&agent.directory.join(".weir/mount/control.sock"))
-        .unwrap();
     wait_until("the server cannot accept", || {
+        // The running accept(2) has reserved a descriptor. A pause restarts that call.
+        for signal in [Signal::STOP, Signal::CONT] {
+            send_signal(pid, signal);
+            std::thread::sleep(Duration::from_millis(100));
+        }
         (agent.read_file(".weir/mount.log")).contains("cannot accept")
     });
     send_signal(pid, Signal::TERM);
