@@ -10,4 +10,4 @@
 
 **Cost.** A damaged leaf asks its hub about the sandboxes' commits, and reads the absent ones twice. Not timed.
 
-**Test.** `reclone_keeps_a_surviving_commit_of_a_sandbox_that_restored_hubs_have_lost` in `crates/weir/tests/e2e/reclone/lost_frames.rs`. No test destroys the sandbox's own commit.
+**Test.** `reclone_keeps_a_surviving_commit_of_a_sandbox_that_restored_hubs_have_lost` in `crates/weir/tests/e2e/reclone/lost_frames.rs`. The report was incomplete: see [reclone-omitted-destroyed-sandbox-commits](reclone-omitted-destroyed-sandbox-commits.md).

@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use weir_format::{Id, Kind};
 use weir_gitdir::GitDirectory;
 use weir_gitdir::settings::find_git_directory;
+use weir_node::LEAF_DIRECTORY;
 use weir_worktree::mount::is_mounted_tree;
 
 use crate::location::is_trusted_user;
@@ -21,14 +22,25 @@ pub(super) struct LinkLocation {
 }
 
 impl LinkLocation {
+    /// As [`Self::list`], for the root of `leaf_directory`. The store that a reclone is downloading has no location.
+    pub(super) fn list_for_leaf(leaf_directory: &Path) -> Vec<Self> {
+        match leaf_directory.parent() {
+            Some(root) if leaf_directory.ends_with(LEAF_DIRECTORY) => Self::list(root),
+            _ => Vec::new(),
+        }
+    }
+
     /// Lists the location of `root`, and then those that 0.5.0 may have used. There is none if `root` is in no git
-    /// repository, or its `.git` is inside `.weir`, as a mounted tree's is.
+    /// repository, or its `.git` is inside `.weir`, or it is a mounted tree.
     pub(super) fn list(root: &Path) -> Vec<Self> {
+        // git does not find a mounted tree's `.weir`, and no hard link can leave that bind mount.
+        if is_mounted_tree(root).unwrap_or(false) {
+            return Vec::new();
+        }
         let git_directory = root.join(".git");
         // An error is reported by the first use of the location.
         if GitDirectory::exists(&git_directory).unwrap_or(true) {
-            let is_inside = git_directory.is_symlink() || is_mounted_tree(root).unwrap_or(false);
-            return Vec::from_iter((!is_inside).then(|| Self {
+            return Vec::from_iter((!git_directory.is_symlink()).then(|| Self {
                 path: git_directory.join("weir"),
                 is_external: false,
             }));

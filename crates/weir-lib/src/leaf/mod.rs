@@ -11,6 +11,7 @@ mod git_sync;
 mod git_update;
 mod link_location;
 mod lost_mount;
+mod open_log;
 mod recent_manifests;
 pub(crate) mod sandbox_writes;
 mod sandboxes;
@@ -143,6 +144,11 @@ impl Leaf {
         {
             tracing::warn!(%error, "cannot move the token into .git");
         }
+        // The file is opened first, since the node creates a new log if `git clean` deletes the store after the check.
+        let open_log = open_log::OpenLog::open(&directory)?;
+        if write_access.is_ok() {
+            open_log::require_linked_log(&directory)?;
+        }
         let node = match write_access {
             Ok(()) => LeafHandle::open(&directory, connectivity, token)?,
             Err(_) => LeafHandle::open_read_only(&directory, token)?,
@@ -169,7 +175,7 @@ impl Leaf {
             git_packs: Arc::new(GitPacks::open(&directory, &queries, connectivity)),
             git_directories: GitDirectories::default(),
             write_access,
-            segment_links: Arc::new(store_links::SegmentLinks::new(&directory)),
+            segment_links: Arc::new(store_links::SegmentLinks::new(&directory, open_log)?),
             directory,
             connectivity,
             trees,

@@ -2,13 +2,16 @@
 //!
 //! While a leaf has such commits, or a sandbox that may make some, its [`LinkLocation`] has hard links to the store's log. A
 //! command that finds those and no `.weir` makes a leaf of them.
+//!
+//! `git clean` may run at any time, so the absence of a link's source is never a reason to delete that link.
 
-use std::collections::BTreeSet;
-use std::ffi::OsString;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirEntry, File};
 use std::io;
 use std::os::unix::fs::{DirEntryExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use weir_format::Id;
@@ -18,16 +21,18 @@ use weir_node::{
 };
 use weir_os::confinement::run_unconfined;
 use weir_os::files::{allow_absence, create_directory, sync_directory};
+use weir_sync::list_unresolvable_commits;
 use weir_worktree::WorkingTree;
-use weir_worktree::mount::is_mounted_tree;
 
 use super::Leaf;
 use super::git_update::convert_git_error;
 use super::link_location::{LinkLocation, is_trusted_directory};
+use super::open_log::{OpenLog, get_log_path, parse_segment};
 use super::sandboxes::{RECORD_EXTENSION, REMOVED_RECORD_EXTENSION, SANDBOX_DIRECTORY};
 use crate::location::{SANDBOX_MARKER_FILE, is_trusted_user};
 use crate::operations::DEFAULT_BRANCH;
 use crate::secrets::exclude_from_commits;
+use crate::tree_state::saved::STATE_DIRECTORY;
 use crate::{ApiError, ApiResult, Context, ErrorCode, PathContext};
 
 /// The links, in a [`LinkLocation`]. A lock on the location guards this and the next directory.
@@ -39,7 +44,7 @@ const TREE_STATE_DIRECTORY: &str = "worktree";
 /// The log, and the commits that a `push` lands. A tree of 0.5.0 or earlier has those in the last three.
 const LINKED_DIRECTORIES: [&str; 5] = [
     LEAF_STORE_DIRECTORY,
-    crate::tree_state::saved::STATE_DIRECTORY,
+    STATE_DIRECTORY,
     "unlanded",
     "unlanded-imports",
     "offline-commits",
@@ -88,24 +93,62 @@ pub(crate) fn confirm_unlinked_commit(
 pub(super) struct SegmentLinks {
     /// The host's `.weir`.
     leaf_directory: PathBuf,
+    /// Only a process whose store is still in `leaf_directory` may change the links.
+    open_log: Option<OpenLog>,
     /// This segment and all earlier ones have links.
     linked_segment: AtomicU32,
 }
 
 impl SegmentLinks {
-    pub(super) fn new(leaf_directory: &Path) -> Self {
-        Self {
+    /// `open_log` is from before the store was opened, and is `None` if that has created the store.
+    pub(super) fn new(leaf_directory: &Path, open_log: Option<OpenLog>) -> ApiResult<Self> {
+        Ok(Self {
             leaf_directory: leaf_directory.to_owned(),
+            open_log: match open_log {
+                None => OpenLog::open(leaf_directory)?,
+                open_log => open_log,
+            },
             linked_segment: AtomicU32::new(0),
+        })
+    }
+
+    fn has_open_log(&self, directory: &Path) -> io::Result<bool> {
+        let store_directory = directory.join(LEAF_STORE_DIRECTORY);
+        (self.open_log.as_ref()).map_or(Ok(false), |log| log.is_in(&store_directory))
+    }
+
+    /// Fails if the open store has been deleted. The links may then be its last copy, or belong to a restored leaf.
+    fn require_open_store(&self) -> ApiResult<()> {
+        let directory = &self.leaf_directory;
+        match self.has_open_log(directory).with_path(directory)? {
+            true => Ok(()),
+            false => Err(self.create_deletion_error()),
         }
+    }
+
+    /// Fails unless `directory` has links to the open store's first log file and to that of `segment`.
+    fn require_links(&self, directory: &Path, segment: u32) -> ApiResult<()> {
+        let path = get_log_path(&directory.join(LEAF_STORE_DIRECTORY), segment.max(1));
+        match self.has_open_log(directory).with_path(directory)? && path.exists() {
+            true => Ok(()),
+            false => Err(self.create_deletion_error()),
+        }
+    }
+
+    fn create_deletion_error(&self) -> ApiError {
+        let message = format!(
+            "the store of {} has been deleted or replaced since this process opened it",
+            self.leaf_directory.display()
+        );
+        ApiError::new(ErrorCode::InvalidState, message)
     }
 
     /// Returns once `segment`, whose files exist, and all earlier segments have links. The caller may be confined. If it
     /// `has_unpushed_write`, earlier calls do not count, since git may have made the repository after them.
-    fn link_through(&self, segment: u32, has_unpushed_write: bool) -> ApiResult<()> {
+    fn link_through(self: &Arc<Self>, segment: u32, has_unpushed_write: bool) -> ApiResult<()> {
         if has_unpushed_write || segment > self.linked_segment.load(Ordering::SeqCst) {
-            let directory = self.leaf_directory.clone();
-            run_unconfined(move || Ok(link_new_log_files(&directory)))??;
+            let links = Arc::clone(self);
+            run_unconfined(move || Ok(link_new_log_files(&links, segment)))??;
             self.linked_segment.fetch_max(segment, Ordering::SeqCst);
         }
         Ok(())
@@ -113,23 +156,26 @@ impl SegmentLinks {
 }
 
 /// Links the log files that have no link. It deletes no link, because `git clean` may be running.
-fn link_new_log_files(leaf_directory: &Path) -> ApiResult<()> {
-    let locations = LinkLocation::list(&leaf_directory.with_file_name(""));
+fn link_new_log_files(links: &SegmentLinks, segment: u32) -> ApiResult<()> {
+    let leaf_directory = &links.leaf_directory;
+    let locations = LinkLocation::list_for_leaf(leaf_directory);
     let Some(location) = locations.first() else {
         return Ok(());
     };
     let directory = location.path.join(LINK_DIRECTORY);
     if !directory.join(LEAF_CONFIG_FILE).try_exists()? {
-        return update_location(location, leaf_directory, || Ok(true));
+        return update_location(location, links, || segment, |_| true, || Ok(true));
     }
     let destination = directory.join(LEAF_STORE_DIRECTORY);
     let _lock = lock_directory(&location.path)?;
+    links.require_open_store()?;
     let linked_names =
         BTreeSet::from_iter(list_entries(&destination)?.iter().map(DirEntry::file_name));
     let source = leaf_directory.join(LEAF_STORE_DIRECTORY);
     let mut names = Vec::from_iter(list_entries(&source)?.iter().map(DirEntry::file_name));
     names.retain(|name| !linked_names.contains(name));
-    create_links(&names, &source, &destination).with_path(&destination)
+    create_links(&names, &source, &destination).with_path(&destination)?;
+    links.require_links(&directory, segment)
 }
 
 /// Durably links the files `names` of `source` into `destination`, unless they have been deleted.
@@ -153,17 +199,27 @@ fn create_links(names: &[OsString], source: &Path, destination: &Path) -> io::Re
 }
 
 fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
-    let Some(root) = leaf.directory.parent() else {
-        return Ok(());
-    };
-    let locations = LinkLocation::list(root);
+    let locations = LinkLocation::list_for_leaf(&leaf.directory);
     let Some((location, old_locations)) = locations.split_first() else {
         return Ok(());
     };
-    update_location(location, &leaf.directory, || {
+    let store = leaf.node.store();
+    let has_tree = |name: &OsStr| (leaf.sandboxes.list().iter()).any(|tree| name == &*tree.name);
+    let needs_links = || {
         let has_sandbox = !leaf.node.list_identities().is_empty();
-        Ok(has_sandbox || leaf.node.get_status()?.unacknowledged_count > 0)
-    })?;
+        // A commit whose history the hubs lack leaves the outbox without an acknowledgement.
+        Ok(has_sandbox
+            || leaf.node.get_status()?.unacknowledged_count > 0
+            || !list_unresolvable_commits(store).is_empty())
+    };
+    let get_segment = || store.get_durable_segment();
+    update_location(
+        location,
+        &leaf.segment_links,
+        get_segment,
+        has_tree,
+        needs_links,
+    )?;
     // A restoration must not find outdated links.
     for old in old_locations
         .iter()
@@ -176,8 +232,9 @@ fn update_store_links(leaf: &Leaf) -> ApiResult<()> {
 
 /// Fails if the leaf is in another's git repository that cannot hold the links, so that only a push protects a commit.
 pub(crate) fn require_store_links(leaf: &Leaf) -> ApiResult<()> {
-    let root = leaf.directory.with_file_name("");
-    let location = LinkLocation::list(&root).into_iter().next();
+    let location = LinkLocation::list_for_leaf(&leaf.directory)
+        .into_iter()
+        .next();
     let Some(LinkLocation {
         path,
         is_external: true,
@@ -185,9 +242,6 @@ pub(crate) fn require_store_links(leaf: &Leaf) -> ApiResult<()> {
     else {
         return Ok(());
     };
-    if is_mounted_tree(&root)? {
-        return Ok(());
-    }
     let directory = path.with_file_name("");
     let probe_path = path.with_extension(format!("{:016x}", rand::random::<u64>()));
     let result = create_directory(&directory, 0o700)
@@ -203,11 +257,15 @@ pub(crate) fn require_store_links(leaf: &Leaf) -> ApiResult<()> {
     })
 }
 
+/// `get_segment` returns the open store's last durable segment, and `has_tree` whether a sandbox has that name.
 fn update_location(
     location: &LinkLocation,
-    leaf_directory: &Path,
+    links: &SegmentLinks,
+    get_segment: impl Fn() -> u32,
+    has_tree: impl Fn(&OsStr) -> bool,
     needs_links: impl Fn() -> ApiResult<bool>,
 ) -> ApiResult<()> {
+    let leaf_directory = &links.leaf_directory;
     if location.is_external && needs_links()? {
         create_directory(&location.path, 0o700).with_path(&location.path)?;
     }
@@ -215,17 +273,36 @@ fn update_location(
     let Some(_lock) = lock_directory(&location.path).with_path(&directory)? else {
         return Ok(());
     };
+    links.require_open_store()?;
     if !needs_links()? {
         return delete_links(location).with_path(&directory);
     }
+    let segment = get_segment();
+    let links_other_store = !links.has_open_log(&directory).with_path(&directory)?;
     let tree_state_directory = location.is_external.then_some(TREE_STATE_DIRECTORY);
     for name in LINKED_DIRECTORIES
         .into_iter()
         .chain([SANDBOX_DIRECTORY])
         .chain(tree_state_directory)
     {
-        link_files(&leaf_directory.join(name), &directory.join(name)).with_path(&directory)?;
+        let is_obsolete = |file_name: &OsStr| match name {
+            LEAF_STORE_DIRECTORY => {
+                links_other_store
+                    || parse_segment(file_name).is_some_and(|number| number > get_segment())
+            }
+            SANDBOX_DIRECTORY => !Path::new(file_name).file_stem().is_some_and(&has_tree),
+            STATE_DIRECTORY | TREE_STATE_DIRECTORY => false,
+            // The migration has moved these files into the state.
+            _ => directory.join(STATE_DIRECTORY).exists(),
+        };
+        link_files(
+            &leaf_directory.join(name),
+            &directory.join(name),
+            is_obsolete,
+        )
+        .with_path(&directory)?;
     }
+    links.require_links(&directory, segment)?;
     // The configuration comes last, and so shows that the links are complete.
     if !directory
         .join(LEAF_CONFIG_FILE)
@@ -387,16 +464,24 @@ fn list_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
     Ok(entries)
 }
 
-/// Makes `destination` hold a hard link to each entry of `source`, and nothing else.
-fn link_files(source: &Path, destination: &Path) -> io::Result<()> {
+/// Makes `destination` hold a hard link to each entry of `source`. It keeps a link without a source unless that
+/// `is_obsolete`.
+fn link_files(
+    source: &Path,
+    destination: &Path,
+    is_obsolete: impl Fn(&OsStr) -> bool,
+) -> io::Result<()> {
     let identify = |entry: &DirEntry| (entry.file_name(), entry.ino());
-    let mut missing = BTreeSet::from_iter(list_entries(source)?.iter().map(identify));
+    let mut missing = BTreeMap::from_iter(list_entries(source)?.iter().map(identify));
     for link in list_entries(destination)? {
-        if !missing.remove(&identify(&link)) {
-            fs::remove_file(link.path())?;
+        let name = link.file_name();
+        match missing.get(&name) {
+            Some(&inode) if inode == link.ino() => drop(missing.remove(&name)),
+            None if !is_obsolete(&name) => {}
+            _ => fs::remove_file(link.path())?,
         }
     }
-    let names = Vec::from_iter(missing.into_iter().map(|(name, _)| name));
+    let names = Vec::from_iter(missing.into_keys());
     create_links(&names, source, destination)
 }
 

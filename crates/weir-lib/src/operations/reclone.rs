@@ -136,11 +136,18 @@ impl StagedStore {
     /// Whatever the result, its node has stopped afterwards.
     pub fn install(self, old_leaf: &Leaf) -> ApiResult<RetiredStore> {
         let CatchUp {
-            lost_commits,
+            mut lost_commits,
             unpushed,
             ..
         } = self.catch_up;
         let result = cancel_lost_landings(&lost_commits, old_leaf);
+        // The caller knows a sandbox by its directory, and not by the root of the daemon's view.
+        let sandboxes = old_leaf.sandboxes.list();
+        for root in lost_commits.iter_mut().flat_map(|commit| &mut commit.tree) {
+            if let Some(tree) = sandboxes.iter().find(|tree| tree.root == root.0) {
+                *root = tree.directory.clone().into();
+            }
+        }
         run_concurrently(|| old_leaf.close_store(), || self.leaf.close());
         result?;
         save_learned_hubs(old_leaf)?;

@@ -113,7 +113,8 @@ impl CatchUp {
         }
         self.own_commits.read_new_writes(old_store)?;
         if old_leaf.has_lost_frame() {
-            for &id in self.own_commits.get_ids() {
+            let sandbox_ids = sandbox_commits.iter().map(|commit| &commit.id);
+            for &id in self.own_commits.get_ids().iter().chain(sandbox_ids) {
                 if !old_store.is_visible(id)? {
                     retained.manifests.insert((UNKNOWN_ORDINAL, id));
                 }

@@ -370,3 +370,98 @@ fn commit_whose_push_is_killed_survives_a_clean_that_leaves_a_remnant() {
     let outcome = bob.run(&["cat", "HEAD", "library.txt"]);
     assert_eq!(outcome.expect_success(), "unpushed\n");
 }
+
+/// Commits in `agent`'s tree, and starts a `push` that has opened the store and waits for the stopped hubs.
+fn start_waiting_push(agent: &Agent) -> ChildProcess {
+    agent.write_file("library.txt", "unpushed\n");
+    agent.run_json(&["commit", "-m", "Unpushed"]);
+    let config_path = agent.directory.join(".git/weir/leaf/config.toml");
+    fs::remove_file(&config_path).unwrap();
+    let child = agent.build_command(&["--timeout=3", "push"]).spawn();
+    let child = ChildProcess(child.unwrap());
+    wait_until("the push has opened the leaf", || config_path.exists());
+    child
+}
+
+fn assert_commit_is_restored(agent: &Agent) {
+    let outcome = agent.run(&["cat", "HEAD", "library.txt"]);
+    assert_eq!(outcome.expect_success(), "unpushed\n");
+}
+
+#[test]
+fn command_that_outlasts_a_clean_keeps_the_links() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    cluster.stop();
+    let mut child = start_waiting_push(&bob);
+    // git fails if the command creates a file during the deletion.
+    bob.try_git("clean -ffdx");
+    assert!(!child.0.wait().unwrap().success());
+    assert_commit_is_restored(&bob);
+    assert_eq!(bob.run_json(&["status"])["unacknowledged_count"], 1);
+}
+
+#[test]
+fn command_that_starts_during_a_clean_keeps_the_links() {
+    let (cluster, _alice) = start_project();
+    let bob = cluster.clone_agent("bob", &["--no-daemon"]);
+    bob.write_file("library.txt", "unpushed\n");
+    let id = get_string(&bob.run_json(&["commit", "-m", "Unpushed"]), "id");
+    // git deletes the entries of `.weir` in any order.
+    fs::remove_dir_all(bob.directory.join(".weir/state")).unwrap();
+    bob.run_json(&["heads"]);
+    fs::remove_dir_all(bob.directory.join(".weir/store")).unwrap();
+    let outcome = bob.try_json(&["heads"]);
+    bob.run_git("clean -ffdx");
+    assert_commit_is_restored(&bob);
+    assert_eq!(bob.run_json(&["status"])["unlanded"][0]["id"], *id);
+    outcome.expect_error(1, "invalid_state");
+}
+
+#[test]
+fn clone_keeps_the_links_of_a_leaf_that_a_clean_has_deleted_whole() {
+    let (cluster, alice) = start_project();
+    let outer = Agent::new(cluster.get_root().join("outer"), "bob");
+    outer.write_file("file", "");
+    outer.run_git("init");
+    let bob = cluster.clone_agent("outer/bob", &["--no-git", "--no-daemon"]);
+    bob.write_file("library.txt", "unpushed\n");
+    bob.run_json(&["commit", "-m", "Unpushed"]);
+    outer.run_git("clean -ffdx");
+    let config_path = cluster.get_client_config();
+    let arguments = [
+        "clone",
+        config_path.to_str().unwrap(),
+        "bob",
+        "--no-git",
+        "--no-daemon",
+    ];
+    let error = outer.try_json(&arguments).expect_error(1, "invalid_state");
+    assert!(get_string(&error, "hint").contains("weir push"), "{error}");
+    fs::create_dir_all(&bob.directory).unwrap();
+    (bob.build_command(&["push"]))
+        .env("WEIR_TOKEN", cluster.read_client_setting("token"))
+        .run()
+        .expect_success();
+    assert_eq!(read_from_main(&alice, "library.txt"), "unpushed\n");
+    fs::remove_dir_all(&bob.directory).unwrap();
+    outer.run_json(&arguments);
+}
+
+#[test]
+fn mounted_leaf_without_git_commits_offline_in_another_repository() {
+    if !crate::support::can_mount_trees() {
+        return;
+    }
+    let (cluster, _alice) = start_project();
+    let outer = Agent::new(cluster.get_root().join("outer"), "bob");
+    outer.write_file("file", "");
+    outer.run_git("init");
+    let bob = cluster.clone_agent("outer/bob", &["--mount", "--no-git"]);
+    cluster.stop();
+    bob.write_file("library.txt", "unpushed\n");
+    bob.run_json(&["--timeout=5", "commit", "-m", "Unpushed"]);
+    outer.try_git("clean -ffdx");
+    let outcome = bob.run(&["cat", "HEAD", "library.txt"]);
+    assert_eq!(outcome.expect_success(), "unpushed\n");
+}

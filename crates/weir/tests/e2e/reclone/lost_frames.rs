@@ -245,3 +245,43 @@ fn reclone_keeps_a_surviving_commit_of_a_sandbox_that_restored_hubs_have_lost() 
         assert_eq!(outcome.expect_success(), "kept\n");
     }
 }
+
+#[test]
+fn reclone_reports_the_destroyed_commits_of_sandboxes() {
+    for clone_options in [&[][..], &SCOPE] {
+        let Some(host) = Host::start_with(clone_options) else {
+            return;
+        };
+        let [removed, present] = ["removed", "present"].map(|name| host.add_sandbox(name));
+        create_backup(&host.cluster);
+        let (_, destroy_frames) = record_frames(&host.leaf, || {
+            present.commit_file("other", "first", "--branch other --push");
+            removed.commit_file("task", "first", "--branch task --push")
+        });
+        let removed_id = removed.commit_file("task", "second", "--push");
+        let present_id = present.commit_file("other", "second", "--push");
+        host.remove_sandbox(&removed, &[]).expect_success();
+        for agent in [&host.remote, &host.leaf] {
+            agent.run_json(&["daemon", "stop"]);
+        }
+        restore_hubs(&host.cluster);
+        destroy_frames();
+        for entry in fs::read_dir(host.leaf.directory.join(".weir/store")).unwrap() {
+            let entry = entry.unwrap();
+            let name = entry.file_name().into_string().unwrap();
+            if name.starts_with("index") || name.starts_with("check") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+        (host.leaf.try_json(&["heads"])).expect_error(1, "invalid_state");
+
+        let result = host.leaf.run_json(&["reclone"]);
+        let commits = result["lost_commits"].as_array().unwrap();
+        for expected in [
+            json!({"id": removed_id, "tree": null, "checked_out": false}),
+            json!({"id": present_id, "tree": present.directory, "checked_out": true}),
+        ] {
+            assert!(commits.contains(&expected), "{expected} is not in {result}");
+        }
+    }
+}
