@@ -47,6 +47,17 @@ Detaching a mount detaches those below it. No option was timed.
 | The daemon's view of a sandbox | Copy it | It would depend on the cache |
 | | **Bind it from the sandbox's view** | Chosen. A new request gives the server its root again |
 
+## A sandbox's view below it
+
+A running sandbox's mounts are slaves of the view's. They must survive the detach, and receive the next view. No option was timed.
+
+| Option | Verdict |
+|---|---|
+| A private copy | Built first. The sandbox lost `.weir` and `.git` for good |
+| A copy in the same peer groups, and binding the metadata again afterwards | Not built. The sandbox would run without its masks meanwhile |
+| That copy, and making the original private | Not built alone. A namespace with the whole outer tree would keep the view's submounts, and so the dead mount |
+| **Also invalidating the view's directory entry, by a `mkdir` in the dead mount** | Chosen. The kernel then detaches the view in every namespace, without propagation. In a trial of three kills, a slave namespace ended with one live mount |
+
 ## What went wrong
 
 The check for a server of another namespace first ran inside the private one, where it always held. Each command then waited 10 s before it started a server.

@@ -15,27 +15,20 @@ struct Mount {
     /// The mounted path, from the root of its file system.
     source_path: PathBuf,
     mount_point: PathBuf,
-    is_read_only: bool,
+    /// Those `MOUNT_ATTR_` flags of mount_setattr(2) that restrict access.
+    attributes: u64,
 }
 
 /// A mount on a file or directory below the root of another.
 pub struct Submount<'a> {
+    /// The id of the topmost mount at `path`.
+    pub id: u64,
     /// The mount point, relative to that root.
     pub path: &'a Path,
     /// Those of the mounts below it that show files of the outer mount's file system, relative to `path`.
     pub bound_paths: Vec<&'a Path>,
-    /// Set if the topmost mount at `path` itself shows files of the outer mount.
-    pub bind: Option<InternalBind<'a>>,
-}
-
-/// A bind mount of one path of a mount to another, or to itself.
-pub struct InternalBind<'a> {
-    /// The id of the bind mount.
-    pub id: u64,
-    /// Relative to the root of the file system.
-    pub source_path: &'a Path,
-    /// Whether the bind mount is read-only.
-    pub is_read_only: bool,
+    /// Those `MOUNT_ATTR_` flags of the topmost mount that restrict access.
+    pub attributes: u64,
 }
 
 /// The file that a path leads to.
@@ -93,20 +86,22 @@ impl MountTable {
                     .rfind(|mount| mount.parent_id == parent_id && mount.mount_point == mount_point)
             };
             let top = std::iter::successors(find_child(id), |mount| find_child(mount.id)).last()?;
-            let bind = (top.source_path.strip_prefix("/").ok())
-                .filter(|_| top.device == outer.device)
-                .map(|source_path| InternalBind {
-                    id: top.id,
-                    source_path,
-                    is_read_only: top.is_read_only,
-                });
             Some(Submount {
-                bind,
+                id: top.id,
+                attributes: top.attributes,
                 path: mount_point.strip_prefix(&outer.mount_point).ok()?,
                 bound_paths: bound_paths.collect(),
             })
         });
         submounts.collect()
+    }
+
+    /// Returns the path, relative to the root of the mount with `source_id`, of which the mount with `id` is a bind.
+    pub fn find_bound_path(&self, id: u64, source_id: u64) -> Option<&Path> {
+        let find_mount = |id| self.0.iter().find(|mount| mount.id == id);
+        let (bind, source) = (find_mount(id)?, find_mount(source_id)?);
+        let path = bind.source_path.strip_prefix(&source.source_path).ok()?;
+        (bind.device == source.device).then_some(path)
     }
 
     /// Iterates over the mount points of the file system `device`, apart from those at which it is stacked on another one.
@@ -210,7 +205,7 @@ impl MountTable {
                         source_path: mount
                             .source_path
                             .join(path.strip_prefix(&mount.mount_point).ok()?),
-                        is_read_only: mount.is_read_only,
+                        is_read_only: mount.attributes & libc::MOUNT_ATTR_RDONLY != 0,
                     });
                 }
             }
@@ -227,8 +222,22 @@ fn parse_mount(line: &[u8]) -> Option<Mount> {
         device: fields.next()?.to_vec(),
         source_path: parse_path(fields.next()?)?,
         mount_point: parse_path(fields.next()?)?,
-        is_read_only: fields.next()?.starts_with(b"ro"),
+        attributes: parse_attributes(fields.next()?),
     })
+}
+
+fn parse_attributes(field: &[u8]) -> u64 {
+    let flags = field
+        .split(|&byte| byte == b',')
+        .map(|option| match option {
+            b"ro" => libc::MOUNT_ATTR_RDONLY,
+            b"nodev" => libc::MOUNT_ATTR_NODEV,
+            b"noexec" => libc::MOUNT_ATTR_NOEXEC,
+            b"nosuid" => libc::MOUNT_ATTR_NOSUID,
+            b"nosymfollow" => libc::MOUNT_ATTR_NOSYMFOLLOW,
+            _ => 0,
+        });
+    flags.fold(0, |attributes, flag| attributes | flag)
 }
 
 /// Decodes the three-digit octal escapes of spaces, tabs, newlines and backslashes.

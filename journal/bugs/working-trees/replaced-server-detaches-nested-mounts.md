@@ -10,7 +10,7 @@
 
 A dead mount can have no mount points, so a nested tree's new server finds the trees below it by their `.weir/mount`. That also mounts one which was unmounted before.
 
-**Left.** A copy is private, and gets no propagation. Other mounts below a nested tree are still detached.
+**Left.** A copy is private, and gets no propagation, unless it is a sandbox's view. Other mounts below a nested tree are still detached.
 
 **Cost.** One more reading of the mount table at a replacement, and one `fstatfs` a second in each server. Not timed.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It binds the same path of the new mount, read-only if the old one was, and treats the mounts below that bind likewise.
 
-**Left.** Other flags of the bind, such as `noexec`, are not kept. Nor are mounts below `.git`.
+Its other flags, and mounts below `.git`, [were fixed later](replaced-server-drops-mounts-in-git.md).
 
 **Test.** `read_only_binds_of_a_tree_s_own_files_are_kept_when_its_server_is_replaced` in `crates/weir/tests/e2e/working_tree/mount_points.rs`.

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -211,11 +211,13 @@ impl SandboxedTree {
         }
         *state = MountState::Unknown;
         self.start_server()?;
-        fs::create_dir_all(&self.directory).or_else(|error| match error.kind() {
-            // That is a dead mount.
-            io::ErrorKind::AlreadyExists => Ok(()),
-            _ => Err(error).with_path(&self.directory),
-        })?;
+        // In a dead outer tree, mkdir(2) of a mount point detaches its mounts.
+        if allow_absence(read_device(&self.directory))
+            .with_path(&self.directory)?
+            .is_none()
+        {
+            fs::create_dir_all(&self.directory).with_path(&self.directory)?;
+        }
         export_tree(&self.root, &self.directory)?;
         *state = MountState::Exported(read_device(&self.root).with_path(&self.root)?);
         Ok(())

@@ -9,6 +9,7 @@ use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::server::{detach_dead_mount, detach_mount, open_dead_mount};
+use super::supervision::is_server_absent;
 use super::worker::Worker;
 
 /// A view of the file system in which no dead mount covers a tree's root.
@@ -52,6 +53,8 @@ impl UncoveredView {
             {
                 return Err(error);
             }
+            // An outer tree's server has died. Its successor finds this tree by the dead mount.
+            Err(error) if is_server_absent(&error) => return Err(error),
             Err(error) => error,
         };
         // A process in a chroot cannot make its namespace private.

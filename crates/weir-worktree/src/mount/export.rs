@@ -128,7 +128,7 @@ pub fn reattach_private_view(root: &Path, directory: &Path) -> Result<bool> {
         let staged = StagedMount::prepare(&staging_path)?;
         bind_directory(directory, &staging_path, MOUNT_ATTR_NOSYMFOLLOW)?;
         bind_directory(&root.join(".weir"), &staging_path.join(".weir"), 0)?;
-        attach_mounts(&staged.clone_mounts()?, root)
+        attach_mounts(&staged.clone_mounts()?, root, &[])
     };
     attach().map(|()| true).at_path("mount", root)
 }
@@ -161,6 +161,10 @@ pub fn export_tree(root: &Path, directory: &Path) -> Result<()> {
         bind_metadata(root, &staging_path)?;
         Submount::attach_all(&submounts, &staging_path);
         let mounts = staged.clone_mounts()?;
+        // If the server has stopped meanwhile, `mounts` may be incomplete, or show the covered directory.
+        if !is_tree_attached(root)? || read_device_of(&mounts)? != self::read_device(root)? {
+            return Err(Errno::NOTCONN.into());
+        }
         detach_unused_exports(directory)?;
         let flags =
             MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;

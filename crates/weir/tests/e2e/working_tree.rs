@@ -6,6 +6,7 @@ pub mod mount_points;
 mod mounted_searches;
 mod mounted_writebacks;
 mod mounts;
+mod submounts;
 
 use std::fs;
 use std::os::unix::fs::symlink;

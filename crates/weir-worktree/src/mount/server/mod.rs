@@ -220,12 +220,12 @@ impl MountServer {
             let handler = RequestHandler::new(Arc::clone(&shared));
             let session = Session::from_fd(handler, device, SessionACL::All, config)?.spawn()?;
             shared.notifier.get_or_init(|| session.notifier());
-            let (device, mounts) = view.run(move || {
-                Submount::attach_all(&submounts, &staging_path);
-                io::Result::Ok((read_device(&staging_path)?, staged.assemble(binds)?))
+            let (device, mounts, submounts) = view.run(move || {
+                let device = read_device(&staging_path)?;
+                io::Result::Ok((device, staged.assemble(binds, &submounts)?, submounts))
             })?;
             shared.device.get_or_init(|| device);
-            attach_mounts(&mounts, root)?;
+            attach_mounts(&mounts, root, &submounts)?;
             mounting::detach_hidden_sandboxes(&shared.directory);
             let listener = Listener::start(
                 &get_descriptor_path(&shared.directory).join(CONTROL_SOCKET),

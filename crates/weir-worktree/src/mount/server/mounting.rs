@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::{
     MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount,
@@ -19,6 +19,7 @@ use weir_os::process::unshare_descriptors;
 
 use super::backing::get_descriptor_path;
 use super::requester::Requester;
+use super::submounts::Submount;
 use crate::error::IoContext;
 use crate::mount::worker::Worker;
 use crate::{Error, Result};
@@ -116,8 +117,12 @@ impl StagedMount {
         }
     }
 
-    /// Binds each source directory of `binds` to its name in the mount. Returns all mounts, detached.
-    pub(super) fn assemble(self, binds: Vec<(PathBuf, &'static str)>) -> io::Result<OwnedFd> {
+    /// Binds each source directory of `binds` to its name in the mount, and adds `submounts`. Returns all mounts, detached.
+    pub(super) fn assemble(
+        self,
+        binds: Vec<(PathBuf, &'static str)>,
+        submounts: &[Submount],
+    ) -> io::Result<OwnedFd> {
         let path = self.path.clone();
         run_isolated(move || {
             for (source, name) in binds {
@@ -127,6 +132,7 @@ impl StagedMount {
             }
             Ok(())
         })?;
+        Submount::attach_all(submounts, &self.path);
         self.clone_mounts()
     }
 
@@ -141,7 +147,12 @@ impl StagedMount {
     fn detach_all(&self) {
         let path =
             get_descriptor_path(&self.parent).join(self.path.file_name().unwrap_or_default());
-        while unmount(&path, UnmountFlags::DETACH).is_ok() {}
+        // The unmount must not propagate to the peers of a sandbox's view.
+        let flags = MountPropagationFlags::PRIVATE | MountPropagationFlags::REC;
+        while mount_change(&path, flags)
+            .and_then(|()| unmount(&path, UnmountFlags::DETACH))
+            .is_ok()
+        {}
     }
 }
 
@@ -152,8 +163,12 @@ impl Drop for StagedMount {
 }
 
 /// Attaches the detached `mounts` at `root`. They go beneath a dead mount there, so that the path never leads to the
-/// covered directory.
-pub(in crate::mount) fn attach_mounts(mounts: &OwnedFd, root: &Path) -> io::Result<()> {
+/// covered directory. `submounts` are those of the dead mount that `mounts` replaces.
+pub(in crate::mount) fn attach_mounts(
+    mounts: &OwnedFd,
+    root: &Path,
+    submounts: &[Submount],
+) -> io::Result<()> {
     let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
     let beneath_flags = flags | MoveMountFlags::MOVE_MOUNT_BENEATH;
     let dead_mount = open_dead_mount(root)?;
@@ -161,6 +176,7 @@ pub(in crate::mount) fn attach_mounts(mounts: &OwnedFd, root: &Path) -> io::Resu
     let is_beneath = (dead_mount.as_ref())
         .is_some_and(|dead_mount| move_mount(mounts, "", dead_mount, "", beneath_flags).is_ok());
     if let Some(dead_mount) = dead_mount {
+        Submount::detach_sandbox_views(submounts, &dead_mount);
         detach_mount(&dead_mount)?;
     }
     if !is_beneath {
@@ -239,12 +255,18 @@ pub(in crate::mount) fn detach_mount(directory: &OwnedFd) -> io::Result<bool> {
     }
 }
 
+/// Returns `None` also for a directory inside a dead mount, such as the mount point of a nested tree.
 pub(in crate::mount) fn open_dead_mount(root: &Path) -> io::Result<Option<OwnedFd>> {
     if !is_disconnected(rustix::fs::statfs(root)) {
         return Ok(None);
     }
     let directory = rustix::fs::open(root, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    let id_field = format!("{} ", read_mount_id(&directory)?);
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let status = rustix::fs::statx(&directory, "", flags, StatxFlags::MNT_ID)?;
+    if !status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT) {
+        return Ok(None);
+    }
+    let id_field = format!("{} ", status.stx_mnt_id);
     let type_field = format!(" - {FILE_SYSTEM_TYPE} ");
     let is_tree = String::from_utf8_lossy(&fs::read(MOUNT_TABLE_PATH)?)
         .lines()
