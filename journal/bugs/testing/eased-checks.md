@@ -179,3 +179,15 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
   [pins its leaf](preferred-hub-is-not-pinned-in-tests.md) to the damaged hub, after one timeout whose cause is not proven. A model that wrote neither read both, and found no assertion, limit or load changed.
   The first (362f8a09) is as strict: truncation frees the same bytes, and the disk is as full at each step that needs it, also in the other test that shares the helper.
   The second (1d2705c6) is stricter for the clone: its scope is the same, and only the damaged hub can serve it. It no longer covers by chance a repair after the leaf has left that hub.
+
+## The changes from 5ff95518 to 9c08bb9c
+
+Three testers (models) that wrote none of them read each changed or deleted test. These were weaker or needed a verdict. The others are as strict, or stricter.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The expected failure on `rel/1` after `rel` became a comparison with a stock remote | Weaker. A stock remote refuses `rel/1` while `rel` exists, and the new test passed because both failed | Restored in 7fd8e56b |
+| The test of a nested tree allows `ENOTCONN` until its own mount is back | Weaker by that, which a killed server's own tree also gives. Stricter otherwise: three kills, and never `ENOENT` | Kept |
+| The test of a restart beside a slow voter allows 5 s, not 20, in 32 cases | Stricter, but it dropped the check for a leader after the links are repaired | To be restored |
+| The administrator's timeout no longer includes the helper's own `cluster status` | As strict: the limit is the same | Kept |
+| `a_hub_converges_after_heavy_load_during_its_first_slow_flush` passes, and a heavier load is the expected failure | Stricter | Kept |
