@@ -7,6 +7,9 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 | Area | Lead |
 |---|---|
 | git server | A step of the leader's own clock may make it forget a pushed head that it still lacks |
+| `git clean` | One that deletes a later segment of the log, but not the first, between a command's check of the links and the store's recovery may lose that segment's commits |
+| `git clean` | If one deletes `.weir/state` just before a command rewrites it, the commits stay, but `push` does not land them |
+| Mounts | A nested tree's server that stalls through a whole restart of the outer one may attach with dead state |
 | git | On ext4 without a journal, a power loss can leave `.git` broken, or with a stale `MERGE_HEAD`, and `weir status` does not repair it. That file system cross-links inodes itself. Seen, also on 0.6.0 |
 | Ledgers | Exports, backups and the resolution of names do not fail on a leaf whose hub has lost a ledger's page. The list of tags does, and has no test |
 
@@ -21,9 +24,11 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 | Leaves | While a leaf's hub has no room for a connection, idle identities dial it every 10 s. Five landings of old tasks timed out at a load of 370, once |
 | Operator | `--timeout 5` on the last forced removal expired before the revocation. Seen once |
 | Mounts | A user's mount below a nested tree is detached with the outer tree's server. A sandbox in another PID namespace that starts after the seventh kill of its server misses the next mount |
+| Mounts | `clone --mount` with a limit of exactly 15 descriptors hangs. Seen. A sandbox's view whose path the kernel has not cached cannot be copied to a new mount |
+| Imports | With a required check, `git import --allow-divergence --push` of an outdated source left a fork of `main`, and each later `push` said that it had not landed. Seen once |
 | git | One `git fsck` failed on a stale commit graph, probably from git's own repack |
 | git server | Each pushed tag costs several processes and a request to the leader. An LFS download whose export takes over 30 s may time out |
-| Tests | At a load of 170 to 270, `clone_that_times_out_keeps_its_download...`, `restored_cluster_removes_two_hubs...` and `leaf_without_a_preferred_hub...` each failed once |
+| Tests | The history checker waits for a killed daemon's thread in `syncfs`, for 40 to 70 s each on a saturated disk. One run at a load of 260, whose binary was rebuilt meanwhile, reported a commit without a pusher and a refused `git status` |
 | Speed | A full clone, and a plain tree's `pull`, `merge` and `git status`, are [slower than in 0.6.0](design/full-size-0.7.0.md#side-by-side-with-060). Seen in three alternated runs |
 | Speed | A new leader's pass over the whole mainline has not been timed on an aged repository |
 

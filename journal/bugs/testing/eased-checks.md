@@ -180,9 +180,9 @@ No assertion was removed from the tests of `git_directory/ancestry.rs`.
   The first (362f8a09) is as strict: truncation frees the same bytes, and the disk is as full at each step that needs it, also in the other test that shares the helper.
   The second (1d2705c6) is stricter for the clone: its scope is the same, and only the damaged hub can serve it. It no longer covers by chance a repair after the leaf has left that hub.
 
-## The changes from 5ff95518 to 9c08bb9c
+## The changes from 5ff95518 to f9757c99
 
-Three testers (models) that wrote none of them read each changed or deleted test. These were weaker or needed a verdict. The others are as strict, or stricter.
+Models that wrote none of them read the changed and deleted tests, apart from those of 22dcec45, e8f3e660, f686a9c2 and f9757c99. These were weaker or needed a verdict. The others are as strict, or stricter.
 
 | Change | Verdict | Now |
 |---|---|---|
@@ -191,3 +191,6 @@ Three testers (models) that wrote none of them read each changed or deleted test
 | The test of a restart beside a slow voter allows 5 s, not 20, in 32 cases | Stricter, but it dropped the check for a leader after the links are repaired | To be restored |
 | The administrator's timeout no longer includes the helper's own `cluster status` | As strict: the limit is the same | Kept |
 | `a_hub_converges_after_heavy_load_during_its_first_slow_flush` passes, and a heavier load is the expected failure | Stricter | Kept |
+| `committed_squash_from_a_copy_is_refused` is an expected failure again, and the test that a clone's squash is an edit was deleted | The fix was undone. The deletion was needless | That test is back |
+| 700edcb2: the checker records the kill of a second daemon | Right: it made that kill before too, and the 60 s count from the last fault | Kept |
+| 082f601f: a timed-out clone and a forced removal are repeated until they have stored something, and a query's hub is told by connections | Looser by the repeats, which the manual asks for. Each now also checks every attempt's result, and no limit changed | Kept |

@@ -262,3 +262,22 @@ fn merge_landing_in_copy(agent: &Agent) {
     command.current_dir(&agent.directory).run().expect_success();
     copy.run_json(&["merge", "main"]);
 }
+
+#[test]
+fn committed_squash_of_a_clone_and_cherry_pick_from_an_export_are_edits() {
+    let (_cluster, _alice, bob) = land_beside_task();
+    bob.run_git("clone . ../clone");
+    bob.write_file("../clone/cloned.txt", "");
+    bob.run_git("-C ../clone add --all");
+    bob.run_git("-C ../clone commit -m Cloned");
+    bob.run_git("pull --no-rebase --squash ../clone HEAD");
+    bob.run_git("commit -m Squash");
+    let result = bob.run_json(&["commit", "-m", "Task"]);
+    assert_eq!(result["changed_file_count"], 1);
+
+    bob.run_git("fetch ../export main");
+    bob.run_git("reset");
+    bob.run_git("cherry-pick --mainline 1 FETCH_HEAD");
+    let result = bob.run_json(&["commit", "-m", "Task"]);
+    assert_eq!(result["changed_file_count"], 1);
+}
