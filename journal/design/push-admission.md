@@ -42,7 +42,7 @@ A task that lands has five pushes, one after another.
 | One push | 25.6, 22.6, 19.2 | 2.9 |
 | **Two** | 26.3, 20.8, 21.3 | 5.5 |
 
-The rates do not differ beyond the noise, and two lets a leaf send a commit while another is unanswered.
+The rates do not differ beyond the noise, and two lets a leaf send a commit while another is unanswered. The limit at first [stalled leaves with a backlog](../bugs/replication/shedding-stalls-leaf-backlog.md).
 
 ## Results
 
@@ -53,9 +53,11 @@ The rates do not differ beyond the noise, and two lets a leaf send a commit whil
 | Landings at twice the load, % of those at the capacity | 46, 71, 54 | 102, 114, 99 |
 | At four times | 37, 55, 81 | 83, 107, 103 |
 | Handoffs within 5 s at four times, % | 0, 6, 30 | 88, 91, 90 |
-| Landings a second after a kill | 0.2, 0.1, 3.9 | 43, 38, and one run without a report |
+| Landings a second after a kill (different windows: see below) | 0.2, 0.1, 3.9 | 43, 38, and one run without a report |
 | A new leader, s | 9.1, 6.1, 1.2 | 0.14, 0.88, 0.44 |
 | Until every handoff ends within 5 s, s | 40, 20, 20 | 0, 0, 0 |
+
+The runs with a kill lasted 60 s before and 80 s after, with the kill at 48 s, and the rate is that of the last 20 s. So only the earlier figures include the kill and the election, and that row overstates the gain.
 
 Afterwards, at four times, verifying the peers' batches took 24% of the samples, the clients' pushes 9%, and the deltas for handoffs 8%. Refusals did not show.
 

@@ -164,9 +164,19 @@ pub(super) fn list_hubs_without_changes(
     changes: &[AdminChange],
 ) -> Vec<String> {
     list_pending_hubs(cluster, hubs, |client| {
-        let membership = client.get_membership()?;
-        Ok(apply_changes(&membership, changes) == membership)
+        Ok(has_changes(&client.get_membership()?, changes))
     })
+}
+
+/// Whether `membership` includes `changes`. Only `min_epoch` shows a rebuild, since 0.6.0 reports nothing else of it.
+fn has_changes(membership: &Membership, changes: &[AdminChange]) -> bool {
+    let mut changes = changes.to_vec();
+    changes.retain(|change| match *change {
+        AdminChange::RebuildGroup { min_epoch }
+        | AdminChange::RebuildAfterRemoval { min_epoch } => min_epoch > membership.get_min_epoch(),
+        _ => true,
+    });
+    apply_changes(membership, &changes) == *membership
 }
 
 /// Returns the names of the removed hubs that answer in a state other than `draining` or `removed`. No change reaches them.
@@ -345,4 +355,25 @@ fn call_hubs_until<T>(
     runtime.shutdown_background();
     let detail = last_failure.take();
     result.map_err(|_| NodeError::Timeout { timeout, detail })?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rebuild_counts_as_applied_on_a_hub_that_omits_first_min_epoch() {
+        let rebuild = |min_epoch| [AdminChange::RebuildGroup { min_epoch }];
+        let mut value =
+            serde_json::to_value(apply_changes(&Membership::default(), &rebuild(7))).unwrap();
+        value
+            .as_object_mut()
+            .unwrap()
+            .remove("first_min_epoch")
+            .unwrap();
+        let membership: Membership = serde_json::from_value(value).unwrap();
+        assert_ne!(apply_changes(&membership, &rebuild(7)), membership);
+        assert!(has_changes(&membership, &rebuild(7)));
+        assert!(!has_changes(&membership, &rebuild(8)));
+    }
 }

@@ -14,7 +14,7 @@
 Each peer answered with megabytes on the small lane, ahead of heartbeats and confirmations. The hub then appended what it had fetched to its own stream, so the others got it again.
 
 **Fix.** Requests are also postponed while a responsive peer has announced a bulk batch that the hub lacks. When 10 s have passed, the hub asks only the peer that is delivering bulk data, on that connection. Clients are asked as before.
-If no peer has delivered any for 10 s, all are asked.
+If no peer has delivered any for 10 s, all are asked. This [delayed landings behind that peer's batches](landing-waits-behind-bulk-source.md), and a large file still crosses the link over twice.
 
 Asking no peer until the backlog has ended was rejected: requests must be at most 20 s apart, and an import's backlog can last for hours.
 

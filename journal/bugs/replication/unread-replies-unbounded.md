@@ -14,7 +14,7 @@ The second ran transfers in order of arrival. Nine of the 270 clones then got no
 
 **Result.** The same 270 clones took the hub to 769 MB, and none failed in the 45 s of one run of a debug build.
 
-**Cost.** While about 30 clones hold the budget, further clones of that hub wait for them.
+**Cost.** While about 30 clones hold the budget, further clones of that hub waited for them, until [a later fix](slow-clones-delay-fast-clones.md).
 The batches of a full leaf that is catching up are not counted. Its credit windows bound them, at 28 MiB.
 
 **Tests:** `clients_that_read_no_replies_are_disconnected_once_those_exceed_the_shared_limit`, `a_pause_delays_only_transfers_to_clients`, `the_clients_of_transfers_take_turns`, `a_client_that_reads_is_disconnected_last` and `a_reply_counts_until_its_last_slice_is_dropped`.

@@ -287,9 +287,11 @@ impl<M: StateMachine> Driver<M> {
         (self.handle.scheduler().job_threads).pause_transfers(now + reply_memory::PAUSE_DURATION);
         if now >= self.next_reply_check_time {
             self.next_reply_check_time = now + reply_memory::CHECK_INTERVAL;
-            let handles = self.connections.values();
-            let clients = handles.filter(|handle| handle.client.get().is_some());
-            reply_memory::evict_clients(now, unsent_bytes, clients.map(|handle| &handle.queue));
+            let clients = (self.connections.values())
+                .filter_map(|handle| Some((handle.client.get()?.get_number(), &handle.queue)));
+            reply_memory::evict_clients(now, unsent_bytes, clients.clone().map(|(_, queue)| queue));
+            (self.handle.scheduler().job_threads)
+                .exempt_clients(reply_memory::list_exempt_clients(unsent_bytes, clients));
         }
     }
 

@@ -1,11 +1,14 @@
 //! Bounds the sum of the replies that a hub has not sent yet.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::send_queue::SendQueue;
 
-/// Beyond this, transfers to clients wait, and the clients that have stalled are disconnected.
+/// Beyond this, a transfer waits until its client has read its replies, and the clients that have stalled are disconnected.
 pub(super) const PAUSE_THRESHOLD_BYTES: usize = 384 << 20;
+/// Beyond this, every transfer to a client waits.
+const FULL_PAUSE_THRESHOLD_BYTES: usize = 544 << 20;
 /// Each step of the state machine renews the pause.
 pub(super) const PAUSE_DURATION: Duration = Duration::from_millis(200);
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -14,6 +17,23 @@ const MAX_UNSENT_BYTES: usize = 1 << 30;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Closing a connection with a shorter queue frees too little.
 const MIN_EVICTED_BYTES: usize = 16 << 10;
+
+/// Returns the numbers of the clients that may start a transfer during the pause: those without a long queue in any lane.
+pub(super) fn list_exempt_clients<'a>(
+    unsent_bytes: usize,
+    clients: impl Iterator<Item = (u64, &'a SendQueue)> + Clone,
+) -> BTreeSet<u64> {
+    if unsent_bytes > FULL_PAUSE_THRESHOLD_BYTES {
+        return BTreeSet::new();
+    }
+    let mut numbers = BTreeSet::from_iter(clients.clone().map(|(number, _)| number));
+    for (number, queue) in clients {
+        if (queue.get_backlog()).is_some_and(|(bytes, _)| bytes >= MIN_EVICTED_BYTES) {
+            numbers.remove(&number);
+        }
+    }
+    numbers
+}
 
 /// Aborts the stalled ones of `client_queues`, and then those with the oldest progress until `unsent_bytes` would be
 /// within [`MAX_UNSENT_BYTES`].
@@ -44,6 +64,16 @@ mod tests {
     use tokio::io::{AsyncReadExt, duplex};
 
     use super::*;
+
+    #[test]
+    fn only_clients_that_have_read_their_replies_are_exempt_from_the_pause() {
+        let (empty, full) = (SendQueue::default(), SendQueue::default());
+        full.push_frames(vec![0; 100_000].into());
+        let clients = [(1, &full), (1, &empty), (2, &empty), (3, &full)];
+        let list_clients = |bytes| Vec::from_iter(list_exempt_clients(bytes, clients.into_iter()));
+        assert_eq!(list_clients(PAUSE_THRESHOLD_BYTES + 1), [2]);
+        assert!(list_clients(FULL_PAUSE_THRESHOLD_BYTES + 1).is_empty());
+    }
 
     #[tokio::test]
     async fn a_client_that_reads_is_disconnected_last() {

@@ -4,7 +4,7 @@
 //! share, and a lock that a job holds is soon released. A job that is blocked, as on the disk, does not count. While jobs
 //! are queued, a monitor reads the state of each running job's thread to find those.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -75,6 +75,8 @@ struct State {
     /// For each class, the highest round of which a job has started.
     started_rounds: [u64; JobClass::ALL.len()],
     pause_end_time: Option<Instant>,
+    /// The clients that may start one transfer during the pause.
+    exempt_client_numbers: BTreeSet<u64>,
     running_jobs: Vec<RunningJob>,
     started_count: u64,
     has_monitor: bool,
@@ -114,11 +116,21 @@ impl State {
         let is_paused = (self.pause_end_time).is_some_and(|time| Instant::now() < time);
         let (class, index) = JobClass::ALL.into_iter().find_map(|class| {
             let mut jobs = self.queues[class as usize].iter();
-            let index = jobs.position(|job| !(is_paused && job.client_number.is_some()))?;
+            let is_exempt = |number| self.exempt_client_numbers.contains(&number);
+            let index =
+                jobs.position(|job| !is_paused || job.client_number.is_none_or(is_exempt))?;
             self.may_start_job(class, core_count)
                 .then_some((class, index))
         })?;
-        let QueuedJob { round, work, .. } = self.queues[class as usize].remove(index)?;
+        let QueuedJob {
+            client_number,
+            round,
+            work,
+            ..
+        } = self.queues[class as usize].remove(index)?;
+        if let Some(number) = client_number {
+            self.exempt_client_numbers.remove(&number);
+        }
         let started_round = &mut self.started_rounds[class as usize];
         *started_round = round.max(*started_round);
         self.started_count += 1;
@@ -187,6 +199,12 @@ impl JobThreads {
     /// Starts no transfer to a client before `end_time`.
     pub(crate) fn pause_transfers(&self, end_time: Instant) {
         self.state.lock().pause_end_time = Some(end_time);
+    }
+
+    /// Lets each of `client_numbers`, and no other client, start one transfer during the pause.
+    pub(crate) fn exempt_clients(self: &Arc<Self>, client_numbers: BTreeSet<u64>) {
+        self.state.lock().exempt_client_numbers = client_numbers;
+        self.start_due_jobs();
     }
 
     /// Whether a new job of `class` would wait so long that it should be refused, if its client can handle that.
@@ -397,6 +415,25 @@ mod tests {
         assert_eq!(threads.count_jobs().1, 1);
         threads.pause_transfers(Instant::now());
         assert_eq!(receiver.recv_timeout(TIMEOUT), Ok("clone"));
+    }
+
+    #[tokio::test]
+    async fn an_exempt_client_starts_one_transfer_during_a_pause() {
+        let (threads, (sender, receiver)) = (JobThreads::new(1), mpsc::channel());
+        threads.pause_transfers(Instant::now() + 10 * TIMEOUT);
+        for number in [1, 2, 2] {
+            let sender = sender.clone();
+            let job = move || sender.send(number).unwrap();
+            threads.spawn_reply_job(JobClass::Transfer, number, job);
+        }
+        for expected_queued_count in [2, 1] {
+            threads.exempt_clients([2].into());
+            assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(2));
+            assert!(threads.state.lock().take_job(8, None).is_none());
+            assert_eq!(threads.count_jobs().1, expected_queued_count);
+        }
+        threads.pause_transfers(Instant::now());
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(1));
     }
 
     #[test]

@@ -160,6 +160,11 @@ enum Work {
 }
 
 impl Client {
+    /// Returns the number that its lanes share.
+    pub(crate) fn get_number(&self) -> u64 {
+        self.number
+    }
+
     /// Waits until a request of the estimated `cost` may start. The error is retryable.
     pub async fn admit_request(&self, cost: Duration) -> Result<(), SyncError> {
         if tokio::time::timeout(ADMISSION_TIMEOUT, self.admit_work(Work::Request(cost)))

@@ -4,12 +4,13 @@
 //! by itself, and a token bucket bounds the total, so the traffic does not grow with the deferred set. A request
 //! that finds something is followed by the next at once.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_format::limits::MAX_FETCH_REFERENCE_COUNT;
-use weir_format::{Lane, Reference};
+use weir_format::{Kind, Lane, Reference};
 use weir_store::Store;
 use weir_store::gate::Deferred;
 
@@ -34,6 +35,8 @@ const BULK_IDLE_TIMEOUT: Duration = Duration::from_millis(1050);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(10);
 /// The unanswered fetches at which a node is not asked again, so that a paused one collects few.
 const MAX_TIMED_FETCH_COUNT: usize = 3;
+/// While a hub has a bulk backlog, a reply is followed up only if at most this many references remain.
+pub(super) const MAX_BACKLOG_REFERENCE_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct MissingArtifactFetcher {
@@ -55,6 +58,8 @@ pub(crate) struct MissingArtifactFetcher {
     round: Vec<(usize, Reference)>,
     /// Rotates the nodes that are asked.
     rotation: usize,
+    /// Rotates the peer that is asked beside the bulk source.
+    bulk_rotation: usize,
 
     /// Whether a scoped leaf is fetching a closure, which includes what its deferred artifacts lack.
     pub is_suspended: bool,
@@ -124,6 +129,21 @@ fn collect_references<'a>(
         .into_iter()
         .flat_map(|entry| entry.references.iter().copied());
     references.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+/// Returns the references of the entries that lack the fewest first, and among those, of the newest first.
+/// A chunk list that lacks over [`MAX_BACKLOG_REFERENCE_COUNT`] contributes one.
+fn collect_smallest_first(entries: &[&AbsentReferences]) -> Vec<Reference> {
+    let mut entries = entries.to_vec();
+    entries.sort_by_key(|entry| (entry.references.len(), Reverse(entry.deferred.sequence)));
+    let references = entries.iter().flat_map(|entry| {
+        let is_large_file = entry.deferred.reference.kind == Kind::ChunkList
+            && entry.references.len() > MAX_BACKLOG_REFERENCE_COUNT;
+        let count = if is_large_file { 1 } else { usize::MAX };
+        entry.references.iter().copied().take(count)
+    });
+    let mut seen = BTreeSet::new();
+    Vec::from_iter(references.filter(|&reference| seen.insert(reference)))
 }
 
 impl MissingArtifactFetcher {
@@ -196,6 +216,14 @@ impl MissingArtifactFetcher {
         });
         let source = sources.max_by_key(|(_, connection)| connection.last_data_time);
         source.map(|(&id, _)| id)
+    }
+
+    /// Whether a request on `id` probably repeats this hub's bulk backlog, and so must stay small.
+    pub(super) fn repeats_backlog(&self, replica: &Replica, id: ConnectionId) -> bool {
+        self.has_bulk_backlog
+            && (replica.connections.get(&id)).is_some_and(|connection| {
+                connection.role == Role::Peer && connection.lane == Lane::Bulk
+            })
     }
 
     pub(super) fn begin_round(&mut self, replica: &mut Replica) {
@@ -324,10 +352,9 @@ impl MissingArtifactFetcher {
             let bulk_source = self.find_bulk_source(replica);
             let may_ask = |role: &Role| bulk_source.is_none() || *role != Role::Peer;
             targets.retain(|id| may_ask(&replica.connections[id].role));
-            targets.extend(
-                bulk_source
-                    .filter(|id| replica.connections[id].fetches.len() < MAX_TIMED_FETCH_COUNT),
-            );
+            if let Some(source) = bulk_source {
+                targets.extend(self.choose_bulk_targets(replica, source, &lacking));
+            }
             let mut asked: Vec<_> = targets
                 .iter()
                 .filter_map(|&id| self.request_missing_artifacts(replica, id, &lacking, None))
@@ -355,6 +382,35 @@ impl MissingArtifactFetcher {
         }
     }
 
+    /// Returns `source`, whose reply waits behind its batches, and the bulk connection of one other peer. That is the
+    /// sender of the newest of `entries` if possible, and else the next in the rotation.
+    fn choose_bulk_targets(
+        &mut self,
+        replica: &Replica,
+        source: ConnectionId,
+        entries: &[&AbsentReferences],
+    ) -> Vec<ConnectionId> {
+        let has_capacity =
+            |id: &ConnectionId| replica.connections[id].fetches.len() < MAX_TIMED_FETCH_COUNT;
+        let mut ids = replica.list_connections(|role| *role == Role::Peer);
+        ids.retain(|id| {
+            *id != source && replica.connections[id].lane == Lane::Bulk && has_capacity(id)
+        });
+        let newest = entries.iter().max_by_key(|entry| entry.deferred.sequence);
+        let sender = ids.iter().find(|id| {
+            newest
+                .is_some_and(|entry| entry.deferred.arrival.sender == replica.connections[id].name)
+        });
+        self.bulk_rotation += 1;
+        let other = sender.or_else(|| ids.get(self.bulk_rotation.checked_rem(ids.len())?));
+        Vec::from_iter(
+            [source]
+                .into_iter()
+                .filter(has_capacity)
+                .chain(other.copied()),
+        )
+    }
+
     /// Returns the name of the node that was asked.
     fn request_missing_artifacts(
         &mut self,
@@ -363,7 +419,10 @@ impl MissingArtifactFetcher {
         entries: &[&AbsentReferences],
         sweep_cursor: Option<u64>,
     ) -> Option<String> {
-        let references = collect_references(entries.iter().copied());
+        let references = match self.repeats_backlog(replica, id) {
+            true => collect_smallest_first(entries),
+            false => collect_references(entries.iter().copied()),
+        };
         self.budget -= references.len() as f64;
         let deferred = entries
             .iter()
@@ -530,6 +589,38 @@ mod tests {
         add_connection, advance_clock, append_deferred_manifest, create_hub_replica, flush,
         run_jobs,
     };
+
+    #[test]
+    fn a_hub_with_a_bulk_backlog_also_asks_a_peer_whose_connection_is_idle() {
+        for sender in ["hub-b", "hub-d", "writer"] {
+            let (mut replica, mut fetcher) =
+                (create_hub_replica(), MissingArtifactFetcher::default());
+            append_deferred_manifest(&mut replica, 0, sender);
+            flush(&mut replica);
+            let ids = ["hub-b", "hub-c", "hub-d"].map(|name| {
+                let id = add_connection(&mut replica, name, Role::Peer);
+                replica.connections.get_mut(&id).unwrap().lane = Lane::Bulk;
+                id
+            });
+            advance_clock(&mut replica, Duration::from_secs(1));
+            replica.connections.get_mut(&ids[0]).unwrap().last_data_time = replica.now;
+            (fetcher.has_bulk_backlog, fetcher.budget) = (true, 1000.0);
+            let entries = find_absent(&replica.store, replica.store.list_deferred(0, 1), 0);
+            for _ in 0..2 {
+                fetcher.finish_round(&mut replica, &entries);
+            }
+            let expected_counts = if sender == "hub-d" {
+                [2, 0, 2]
+            } else {
+                [2, 1, 1]
+            };
+            assert_eq!(
+                ids.map(|id| replica.connections[&id].fetches.len()),
+                expected_counts,
+                "{sender}"
+            );
+        }
+    }
 
     #[test]
     fn a_new_client_is_asked_for_everything_at_the_fetch_rate() {

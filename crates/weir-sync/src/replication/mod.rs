@@ -409,7 +409,10 @@ impl Replication {
         });
         let mut remaining = request.references.split_off(searched_count);
         remaining.retain(|&reference| replica.needs_artifact(reference));
-        if has_progress && !remaining.is_empty() {
+        let is_limited = matches!(request.purpose, FetchPurpose::MissingArtifacts { .. })
+            && remaining.len() > missing_artifacts::MAX_BACKLOG_REFERENCE_COUNT
+            && self.missing_artifacts.repeats_backlog(replica, id);
+        if has_progress && !remaining.is_empty() && !is_limited {
             replica.fetch(id, remaining, request.purpose);
             return;
         }

@@ -10,7 +10,7 @@ use weir_format::{Lane, PerLane, Pusher};
 use crate::authorization::log_refusal;
 use crate::hub::revocations::RevokedNames;
 use crate::replica::Replica;
-use crate::{ConnectionId, ErrorCode, Message, Response, SyncError, Time, Token};
+use crate::{Capabilities, ConnectionId, ErrorCode, Message, Response, SyncError, Time, Token};
 
 /// An amount that is part of a total until it is dropped.
 #[derive(Debug)]
@@ -102,7 +102,8 @@ impl PushLimits {
         }
     }
 
-    /// Returns the counters of the unanswered pushes of the small lane's connections.
+    /// Returns the counters of the unanswered pushes of the small lane's connections. It omits clients of 0.6.0,
+    /// whose leaves would send two writes for each backoff of 5 s.
     pub(super) fn list_small_lane_counts(
         &self,
         replica: &Replica,
@@ -110,6 +111,7 @@ impl PushLimits {
         let mut counts = self.connection_counts.clone();
         counts.retain(|id, _| {
             (replica.connections.get(id)).is_some_and(|connection| connection.lane == Lane::Small)
+                && replica.has_capabilities(*id, Capabilities::RELEASE_0_7)
         });
         counts
     }

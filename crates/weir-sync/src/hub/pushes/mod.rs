@@ -353,7 +353,9 @@ impl Pushes {
                 replica.report_busy(id);
             }
         }
-        self.is_shedding = has_late_push || (self.is_shedding && has_pushes);
+        // A push that only the rate limiter delays waits for one slow hub, not for the majority.
+        let is_window_full = !throttle.window.allows_push();
+        self.is_shedding = (has_late_push && is_window_full) || (self.is_shedding && has_pushes);
         let push_counts = match self.is_shedding {
             true => self.limits.list_small_lane_counts(replica),
             false => BTreeMap::new(),

@@ -103,6 +103,8 @@ enum Damage {
 struct LaneQueue {
     unsent: BTreeSet<u64>,
     in_flight: PushesInFlight,
+    /// The writes in [`Outbox::retries`] that the hub refused as overloaded, and the time of their next attempt.
+    refused: BTreeMap<u64, Time>,
     /// The bytes of the bodies that are kept in memory.
     retained_bytes: usize,
     /// The writes whose bodies are being read from the log.
@@ -161,6 +163,7 @@ impl Outbox {
                 .remove(&write.artifact_ids);
         }
         self.lanes[write.lane as usize].unsent.remove(&sequence);
+        self.lanes[write.lane as usize].refused.remove(&sequence);
         self.lanes[write.lane as usize].retained_bytes -= write.body.as_ref().map_or(0, Bytes::len);
         self.bulk_writes.remove_write(sequence);
         self.unresolvable.remove_write(sequence);
@@ -404,6 +407,7 @@ impl Outbox {
         let latency = replica.get_age(send_time);
         replica.counters.record_acknowledgement(latency);
         let is_first = self.get_first_unacknowledged() == sequence;
+        self.requeue_refused_writes(self.writes[&sequence].lane);
         if let Some(id) = self
             .remove_write(replica, sequence)
             .and_then(|write| write.manifest_id)

@@ -15,6 +15,8 @@ use crate::{ConnectionId, ErrorCode, Message, SyncError, Time};
 
 /// The first and the longest delay before a rejected write is sent again.
 const RESEND_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
+/// How many refused writes each acknowledgement requeues. With two, the pushes in flight double when an overload ends.
+const RESEND_COUNT_PER_ACKNOWLEDGEMENT: usize = 2;
 /// How many of the oldest unsent writes are read ahead, concurrently, so that the link does not wait for the disk.
 const READ_AHEAD_COUNT: usize = 8;
 
@@ -218,6 +220,9 @@ impl Outbox {
         write.lacks_dependency =
             matches!(error.code, ErrorCode::Incomplete | ErrorCode::MissingBase);
         self.retries.insert((replica.now + delay, sequence));
+        if error.code == ErrorCode::Overloaded {
+            (self.lanes[write.lane as usize].refused).insert(sequence, replica.now + delay);
+        }
         if !error.code.is_retryable() && error.code != ErrorCode::MissingBase {
             self.fail_waiters(replica, sequence, &error);
         }
@@ -225,10 +230,23 @@ impl Outbox {
         self.fail_blocked_waiters(replica, &BTreeSet::new());
     }
 
+    /// Ends the backoff of the oldest refused writes of `lane`, on which the hub has just acknowledged a push.
+    pub(super) fn requeue_refused_writes(&mut self, lane: Lane) {
+        let queue = &mut self.lanes[lane as usize];
+        for (sequence, retry_time) in
+            std::iter::from_fn(|| queue.refused.pop_first()).take(RESEND_COUNT_PER_ACKNOWLEDGEMENT)
+        {
+            self.retries.remove(&(retry_time, sequence));
+            queue.unsent.insert(sequence);
+        }
+    }
+
     pub(super) fn requeue_retries(&mut self, now: Time) {
         for (_, sequence) in self.retries.extract_if(..=(now, u64::MAX), |_| true) {
             if let Some(write) = self.writes.get(&sequence) {
-                self.lanes[write.lane as usize].unsent.insert(sequence);
+                let queue = &mut self.lanes[write.lane as usize];
+                queue.refused.remove(&sequence);
+                queue.unsent.insert(sequence);
             }
         }
     }

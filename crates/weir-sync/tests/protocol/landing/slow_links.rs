@@ -1,6 +1,6 @@
 //! Landings while some hubs are behind links that are far slower than the pushes.
 
-use weir_format::Id;
+use weir_format::{Artifact, ChunkList, Id, Record};
 use weir_protocol::{BranchRequest, BranchResponse, Tag, TagOutcome};
 use weir_sync::{Request, Response, SyncError};
 
@@ -16,7 +16,12 @@ fn limit_links(cluster: &mut Cluster, senders: &[&str], receivers: &[&str], byte
 }
 
 /// Restarts one healthy hub, `delay_seconds` after 50 s of pushes at 100 kB a second, and lands 5 s later.
-fn check_restart(byte_rate: f64, delay_seconds: f64, restarted_hub: &str, down_seconds: f64) {
+fn check_restart(
+    byte_rate: f64,
+    delay_seconds: f64,
+    restarted_hub: &str,
+    down_seconds: f64,
+) -> Cluster {
     let (mut cluster, root) = Cluster::start_with_root(3);
     cluster.run_for(seconds(2.0));
     limit_links(&mut cluster, &["hub-a", "hub-b"], &["hub-c"], byte_rate);
@@ -38,6 +43,17 @@ fn check_restart(byte_rate: f64, delay_seconds: f64, restarted_hub: &str, down_s
     );
     let source = cluster.push_task("hub-a", root);
     cluster.land("hub-a", source);
+    cluster
+}
+
+#[test]
+fn a_leader_remains_after_a_restart_and_the_repair_of_slow_links() {
+    let mut cluster = check_restart(1e4, 0.0, "hub-b", 3.0);
+    cluster.network.bandwidths.clear();
+    cluster.run_for(seconds(600.0));
+    for hub in ["hub-a", "hub-b", "hub-c"] {
+        cluster.confirm_tip(hub).unwrap();
+    }
 }
 
 #[test]
@@ -93,6 +109,62 @@ fn a_large_upload_delays_no_landing_of_its_hub() {
         cluster.land("hub-e", source);
         assert!(cluster.network.now - start_time < seconds(0.5));
         cluster.run_for(seconds(1.0));
+    }
+}
+
+const CHUNK_BYTES: usize = 1_100_000;
+const CHUNK_COUNT: usize = 100;
+
+/// Pushes a large file in the near site. Returns the root and the file's commit.
+fn start_large_transfer() -> (Cluster, Id, Id) {
+    let (mut cluster, root) = start_two_sites();
+    limit_links(&mut cluster, &NEAR_HUBS, &FAR_HUBS, 1.5e6);
+    let mut chunk_ids = Vec::new();
+    for index in 0..CHUNK_COUNT {
+        let chunk = make_blob(1_000_000 + index as u64, CHUNK_BYTES);
+        chunk_ids.push(chunk.id);
+        cluster.push_to_hub("hub-a", &[chunk]).unwrap();
+    }
+    let list = Record::from_artifact(&Artifact::ChunkList(ChunkList::build(&chunk_ids).unwrap()));
+    let large = make_manifest("large", &[], None, &[list.reference()]);
+    cluster
+        .push_to_hub("hub-a", &[list, large.clone()])
+        .unwrap();
+    (cluster, root, large.id)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large file crosses to another site over twice")]
+fn a_large_file_crosses_to_another_site_less_than_twice() {
+    let (mut cluster, _, large_id) = start_large_transfer();
+    cluster.run_for(seconds(150.0));
+    assert!(FAR_HUBS.iter().all(|hub| cluster.is_visible(hub, large_id)));
+    let links = NEAR_HUBS
+        .iter()
+        .flat_map(|near| FAR_HUBS.map(|far| (near, far)));
+    let total_bytes: usize = links
+        .map(|(near, far)| cluster.count_traffic(near, far))
+        .sum();
+    assert!(
+        total_bytes < 2 * CHUNK_COUNT * CHUNK_BYTES,
+        "known issue: a large file crosses to another site over twice: {total_bytes} bytes"
+    );
+}
+
+#[test]
+fn a_landing_overtakes_a_large_file_on_its_way_to_another_site() {
+    let (mut cluster, root, large_id) = start_large_transfer();
+    cluster.run_for(seconds(12.0));
+    let [blob, manifest] = cluster.make_task(root, 2_000_000);
+    let source = manifest.id;
+    for record in [blob, manifest] {
+        cluster.push_to_hub("hub-a", &[record]).unwrap();
+    }
+    let (tip, _) = cluster.land("hub-a", source);
+    cluster.run_for(seconds(35.0));
+    for hub in FAR_HUBS {
+        assert!(cluster.is_visible(hub, tip), "{hub} lacks the tip");
+        assert!(!cluster.is_visible(hub, large_id), "the transfer has ended");
     }
 }
 

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 
 use weir_format::{Id, encode_records};
 use weir_protocol::BranchMessage;
-use weir_sync::{ErrorCode, Input, Message};
+use weir_sync::{Capabilities, ErrorCode, Input, Message};
 
 use crate::landing::make_landing_request;
-use crate::support::{Cluster, WRITE_TOKEN, seconds};
+use crate::support::{Cluster, WRITE_TOKEN, make_hello, seconds};
 
 const CLIENT_COUNT: usize = 40;
 const PUSH_BYTES: usize = 4000;
@@ -25,6 +25,8 @@ struct Counts {
     refused_tasks: usize,
     /// The refusals of a push that is not its task's first, and of landings.
     abandoned_tasks: usize,
+    /// The refusals because of a connection's unanswered pushes or landings.
+    shed_pushes: usize,
     busy_messages: usize,
 }
 
@@ -129,6 +131,7 @@ impl Workload {
             }
             Message::Rejected { request_id, error }
             | Message::Branch(BranchMessage::Rejected { request_id, error }) => {
+                counts.shed_pushes += usize::from(error.message.contains("are unanswered"));
                 match self.requests.remove(&request_id).unwrap() {
                     (_, 1) if error.code == ErrorCode::Overloaded => counts.refused_tasks += 1,
                     _ => counts.abandoned_tasks += 1,
@@ -153,6 +156,7 @@ fn four_times_the_capacity_keeps_the_rate_of_landings_and_leaves_no_backlog() {
         refused_tasks,
         abandoned_tasks,
         busy_messages,
+        ..
     } = overloaded;
     println!("{landed} landed, {refused_tasks} refused, {abandoned_tasks} abandoned");
     assert!(landed >= 8 * capacity, "{landed} tasks landed in 10 s");
@@ -201,6 +205,55 @@ fn without_landings_only_a_busy_majority_limits_pushes() {
         let counts = workload.run_tasks(4 * TASK_CAPACITY, 4);
         assert_eq!(counts.refused_tasks > 0, is_majority_slow);
     }
+}
+
+#[test]
+fn a_leaf_pushes_its_backlog_without_idle_time_while_the_hub_sheds_load() {
+    let mut workload = Workload::start(true);
+    let (leader, followers) = workload.cluster.find_roles("hub-a");
+    let hub = followers[0].clone();
+    workload
+        .cluster
+        .partition("leaf", &[&leader, &followers[1]]);
+    workload.cluster.start_leaf("leaf", &hub);
+    workload.cluster.commit("leaf", "first", &[]);
+    workload.cluster.push("leaf");
+    workload.run_tasks(1, 2);
+    assert!(workload.run_tasks(4 * TASK_CAPACITY, 4).refused_tasks > 0);
+    let ids = [(); 30].map(|()| workload.cluster.commit("leaf", "backlog", &[]));
+    // A turn of all clients takes about a second.
+    assert!(workload.run_tasks(4 * TASK_CAPACITY, 40).refused_tasks > 0);
+    let missing_ids = (ids.iter()).filter(|&&id| !workload.cluster.is_visible(&hub, id));
+    assert_eq!(missing_ids.count(), 0);
+}
+
+#[test]
+fn a_client_of_the_previous_release_is_not_limited_to_two_pushes() {
+    let mut workload = Workload::start(true);
+    let hub = workload.cluster.find_roles("hub-a").1[0].clone();
+    for index in 0..CLIENT_COUNT {
+        let name = format!("client-{index}");
+        let mut hello = make_hello(&name, Some(WRITE_TOKEN));
+        hello.capabilities = Capabilities::PREVIOUS;
+        workload.cluster.connect_client_with(&name, &hub, hello);
+    }
+    workload.run_tasks(1, 2);
+    assert_eq!(workload.run_tasks(4 * TASK_CAPACITY, 4).refused_tasks, 0);
+}
+
+#[test]
+fn the_rate_limit_for_one_busy_follower_does_not_make_a_hub_shed_load() {
+    let mut workload = Workload::start(false);
+    let (leader, followers) = workload.cluster.find_roles("hub-a");
+    let bandwidths = &mut workload.cluster.network.bandwidths;
+    bandwidths.clear();
+    for sender in [&leader, &followers[0]] {
+        bandwidths.insert((sender.clone(), followers[1].clone()), 300e3);
+    }
+    workload.busy_hubs.push(followers[1].clone());
+    let counts = workload.run_tasks(6 * TASK_CAPACITY, 30);
+    assert!(counts.busy_messages > 0, "no push waited for the limit");
+    assert_eq!(counts.shed_pushes, 0);
 }
 
 /// Each of a task's pushes waits for a turn of all clients, so the first tasks of an overload end late.
