@@ -67,12 +67,12 @@ The check added no conflict to the 6,464 merges of Flask and pytest, of which on
 (alternated, in a development build on a loaded machine). Larger storms were not timed.
 
 The leader makes the check once, in the job that prepares the merge, and keeps the result for later tips. So a landing with several bases waits until the tip is stored, and uses one of the jobs for long work.
-The first version skipped it if a landing added the second base after that job; the leader now prepares such a merge again.
+The first version skipped it if a landing added the second base after that job; the leader now prepares such a merge again. It also does so if [the tip has changed a file on which the bases differ](../bugs/merging/edit-landed-during-virtual-base-check.md).
 
 ## Still open
 
 Where a head's own merge has undone its edit, the replays differ, and the check decides nothing. `merge_keeps_a_repeated_and_reverted_change_although_the_replays_of_its_heads_differ` is an expected failure.
-There is no check for older bases, a renamed file, more than two heads, bases that are merged recursively, or commits that a scoped leaf lacks.
+There is no check for older bases, a renamed file, more than two heads, bases that are merged recursively, or commits that a scoped leaf lacks, [except in `weir land`](../bugs/merging/scoped-landing-overrode-conflict.md).
 
 **Tried and undone:** at every level, replay the bases from each side, and take the base as unknown if a replay repeated a change and two replays differ. That is what a change that two sides made and one reverted looks like.
 On 400 histories (seeds from 0 and from 10,000) 177 of 6,383 merges then conflicted, and 2 were still wrong, against 3 before. So the wrong merges do not all pass through such bases.

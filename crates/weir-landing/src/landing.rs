@@ -186,6 +186,7 @@ impl Landing {
             bases: bases.to_vec(),
             tip,
             merge,
+            unverified_paths: Vec::new(),
         });
         self.preparation_count += 1;
         Ok(())

@@ -50,9 +50,32 @@ pub(crate) struct PreparedMerge {
     /// The tip that `merge` changes.
     pub(crate) tip: Tree,
     pub(crate) merge: PathMerge,
+    /// The last result of [`Self::list_unverified_paths`].
+    pub(crate) unverified_paths: Vec<Vec<u8>>,
 }
 
 impl PreparedMerge {
+    /// Returns the paths whose virtual base a job must verify again before `merge`, made with the later `tip`, can land.
+    /// On those the bases differ, the source has an effect, and the tip has changed.
+    pub(crate) fn list_unverified_paths(
+        &self,
+        history: &History,
+        tip: &Tree,
+        merge: &PathMerge,
+    ) -> Result<Vec<Vec<u8>>, LandingError> {
+        let mut paths = [&self.merge, merge].map(list_explained_paths).concat();
+        paths.retain(|path| self.has_changed(tip, path));
+        if !paths.is_empty() {
+            let bases = self.bases.iter().map(|&base| history.load_tree(base));
+            let bases = bases.collect::<Result<Vec<_>, _>>()?;
+            paths.retain(|path| {
+                let file = bases[0].find_file(path);
+                bases[1..].iter().any(|base| base.find_file(path) != file)
+            });
+        }
+        Ok(paths.into_iter().map(<[u8]>::to_vec).collect())
+    }
+
     /// Returns the paths of this merge that have changed in `tip` since.
     pub(crate) fn list_contended_paths(&self, tip: &Tree) -> Vec<Vec<u8>> {
         list_explained_paths(&self.merge)

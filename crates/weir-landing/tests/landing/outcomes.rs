@@ -319,3 +319,41 @@ fn edit_that_equals_the_virtual_base_conflicts_instead_of_being_dropped() {
     let outcome = fixture.get_outcome(ticket);
     assert!(outcome.find_conflicts().is_some(), "{outcome:?}");
 }
+
+#[test]
+fn edit_that_lands_while_a_merge_on_a_virtual_base_is_prepared_is_not_dropped() {
+    for job_count in 0..8 {
+        land_edit_during_job(job_count);
+    }
+}
+
+/// Runs `job_count` jobs of a landing with two bases, and submits an edit before the next one runs.
+fn land_edit_during_job(job_count: usize) {
+    let (mut fixture, root) = Fixture::with_root(&[("file", "old\n")]);
+    let [change, repeat] =
+        ["change", "repeat"].map(|name| fixture.commit(name, &[root], &[("file", "new\n")]));
+    let revert = fixture.commit("change", &[change], &[("file", "old\n")]);
+    let [idle, task] = ["idle", "task"].map(|name| {
+        let merge = fixture.commit(name, &[change, repeat], &[]);
+        fixture.commit(name, &[merge, revert], &[("file", "old\n")])
+    });
+    let tip = fixture.land_cleanly(task);
+    let edit = fixture.commit("main", &[tip], &[("file", "new\n")]);
+    let idle_ticket = fixture.submit(idle, "main");
+    fixture.poll();
+    for _ in 0..job_count {
+        if let Some(job) = fixture.host.jobs.pop_front() {
+            fixture.run_job(job);
+        }
+    }
+    let delayed_jobs = std::mem::take(&mut fixture.host.jobs);
+    let edit_ticket = fixture.submit(edit, "main");
+    fixture.run_jobs();
+    fixture.host.jobs.extend(delayed_jobs);
+    fixture.run_until_idle();
+    let (edit_landing_id, _) = fixture.get_landing(edit_ticket);
+    assert_eq!(fixture.read_text("file"), "new\n", "job_count {job_count}");
+    // The edit is a fast-forward only if it lands first.
+    let outcome = fixture.get_outcome(idle_ticket);
+    assert_eq!(outcome.find_conflicts().is_some(), edit_landing_id == edit);
+}

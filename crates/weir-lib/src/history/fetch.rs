@@ -1,5 +1,6 @@
 //! Gives a scoped leaf the history that a merge needs.
 
+use std::cell::Cell;
 use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -16,6 +17,8 @@ use crate::{ApiError, ApiResult, Context, PathContext, Session};
 
 /// How many generations a scoped leaf first fetches for a merge. Each further attempt fetches four times as many.
 const INITIAL_FETCH_DEPTH: u32 = 16;
+/// This many fetches cover the 1,024 generations within which a merge verifies a virtual base.
+const MAX_VERIFICATION_FETCH_COUNT: u32 = 4;
 /// The file, in a tree's `.weir`, with a hub's answer for the merge in progress.
 const MERGE_BASES_FILE: &str = "merge-bases";
 
@@ -74,6 +77,30 @@ fn prepare_merge_bases(heads: [Id; 2], session: &Session, context: &Context) -> 
         find_distant_merge_bases(heads, session, context)?;
     }
     Ok(())
+}
+
+/// If `heads` have several merge bases, gives a scoped leaf the commits that verify their virtual base.
+pub(crate) fn fetch_divergent_commits(
+    heads: [Id; 2],
+    session: &Session,
+    context: &Context,
+) -> ApiResult<()> {
+    let leaf = session.leaf;
+    if leaf.node.get_config().scope.is_full()
+        || find_or_fetch_merge_bases(heads, session, context)?.len() < 2
+    {
+        return Ok(());
+    }
+    let fetch_count = Cell::new(0);
+    fetch_missing_history(session, context, || {
+        if fetch_count.replace(fetch_count.get() + 1) == MAX_VERIFICATION_FETCH_COUNT {
+            return Ok(Ok(()));
+        }
+        match leaf.queries.history().require_divergent_commits(heads) {
+            Err(HistoryError::HistoryMissing { missing }) => Ok(Err(missing)),
+            result => Ok(Ok(result?)),
+        }
+    })
 }
 
 /// Returns the merge bases of `heads`, from the hub if this leaf lacks the history.

@@ -18,7 +18,7 @@ use super::merge::build_conflict_error;
 use super::outcome::CommitResult;
 use super::status::require_clean_tree;
 use super::{Access, DEFAULT_BRANCH, Operation, check_message};
-use crate::history::fetch::merge_with_history;
+use crate::history::fetch::{fetch_divergent_commits, merge_with_history};
 use crate::history::revision::require_current_id;
 use crate::leaf::{TreeAccess, WithoutMajority};
 use crate::text::escape_text;
@@ -418,6 +418,8 @@ pub(super) fn land_or_merge(
             );
         }
         session.require_no_private_changes(context)?;
+        // With less history than the leader, this merge could be clean and drop the edit that conflicts.
+        fetch_divergent_commits([request.source, tip], session, context)?;
         if is_unprotected {
             session.update_saved_state(Durability::Synced, |state| {
                 state.first_landing = Some(FirstLanding {

@@ -6,6 +6,7 @@
 use fixedbitset::FixedBitSet;
 use weir_format::Id;
 
+use super::divergence::CommitLoader;
 use super::edits::Side;
 use super::{
     Level, MAX_RECOMPUTATION_COUNT, OnConflict, Query, Replayer, SetIndex, UNKNOWN_ENTRY,
@@ -13,10 +14,18 @@ use super::{
 };
 use crate::merge::attributes::MergeDriver;
 use crate::merge::file::{MergePurpose, MergedEntry};
-use crate::{HistoryError, Result};
+use crate::{History, HistoryError, Result};
 
 /// A verification reads every commit since the bases, so there is none for a head that is more generations above one.
 const MAX_GENERATION_DISTANCE: u64 = 1024;
+
+impl History {
+    /// Fails with `HistoryMissing` unless every commit that only one of `heads` descends from is visible, with its
+    /// parents. Without those, a merge of `heads` does not verify its virtual base.
+    pub fn require_divergent_commits(&self, heads: [Id; 2]) -> Result<()> {
+        CommitLoader::new(self).load_divergence(&heads).map(drop)
+    }
+}
 
 impl Replayer<'_> {
     /// Returns the set of `head_ids` if it has two manifests, and their commits since `bases` are few and visible.
