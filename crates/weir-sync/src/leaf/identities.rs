@@ -243,9 +243,9 @@ impl Identities {
     }
 
     /// Calls [`HubLinks::record_slow_frame`] for each identity.
-    pub(super) fn record_slow_frame(&mut self, now: Time, id: ConnectionId) {
+    pub(super) fn record_slow_frame(&mut self, replica: &Replica, now: Time, id: ConnectionId) {
         for hubs in (self.entries.values_mut()).filter_map(|entry| entry.hubs.as_mut()) {
-            hubs.record_slow_frame(now, id);
+            hubs.record_slow_frame(replica, now, id);
         }
     }
 

@@ -400,8 +400,10 @@ impl Leaf {
 impl StateMachine for Leaf {
     fn handle_input(&mut self, now: Time, input: Input) {
         if let Input::Delayed { connection } = input {
-            self.hubs.record_slow_frame(now, connection);
-            return self.identities.record_slow_frame(now, connection);
+            self.hubs.record_slow_frame(&self.replica, now, connection);
+            return self
+                .identities
+                .record_slow_frame(&self.replica, now, connection);
         }
         self.replication.handle_input(&mut self.replica, now, input);
         self.handle_events();

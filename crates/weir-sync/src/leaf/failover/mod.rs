@@ -17,6 +17,7 @@ use weir_format::Lane;
 use weir_store::Store;
 
 use self::push_hedge::PushHedge;
+use self::slow_transfer::SlowTransfer;
 pub(super) use self::staleness::MAJORITY_CHECK_REQUEST_ID;
 use self::staleness::MajorityCheck;
 pub(super) use self::suspicion::HubUsage;
@@ -76,7 +77,7 @@ pub(super) struct HubLinks {
     silent_move_count: u32,
     last_silence_time: Time,
     push_hedge: PushHedge,
-    slow_transfer: Option<slow_transfer::SlowTransfer>,
+    slow_transfer: SlowTransfer,
     next_return_time: Time,
     return_count: u32,
 }
@@ -158,7 +159,7 @@ impl HubLinks {
             accepts_lagging_preferred_hub: false,
             last_error: None,
             timeout_backoff_exponent: 0,
-            slow_transfer: None,
+            slow_transfer: SlowTransfer::default(),
             silent_move_count: 0,
             last_silence_time: replica.now,
             push_hedge: PushHedge::default(),
@@ -296,9 +297,11 @@ impl HubLinks {
         {
             let is_serving = self.is_acceptable(replica, &candidate);
             // Moving sends the unacknowledged writes again, so a return waits until there are none.
+            // It also restarts a slow transfer, for which a request may be waiting.
             let is_return = self.order.first() == Some(&candidate.hub)
                 && !candidate.is_lagging
-                && usage.outbox.count_unacknowledged() == 0;
+                && usage.outbox.count_unacknowledged() == 0
+                && !(usage.is_awaited && self.slow_transfer.is_running(replica.now));
             let is_reachable = self.get_connections()[0]
                 .is_some_and(|id| !self.is_connection_silent(replica, usage, id));
             if is_reachable && self.is_move_futile(replica, &suspicion, &candidate) {
@@ -456,7 +459,11 @@ impl HubLinks {
 
     /// Counts, logs and charges the move from the current hub, if any, to `candidate`.
     fn record_move(&mut self, replica: &mut Replica, candidate: &Link, suspicion: &Suspicion) {
-        self.slow_transfer = None;
+        self.slow_transfer.record_move();
+        // On a slow link, one TLS record exceeds the limit on silence before its frame counts as slow.
+        if let Some(link) = self.current.as_ref().filter(|_| suspicion.is_silent) {
+            (self.slow_transfer).record_slow_hub(replica.now, &link.hub.name);
+        }
         self.timeout_backoff_exponent += u32::from(suspicion.is_overdue);
         self.silent_move_count += u32::from(suspicion.is_silent);
         if suspicion.is_hedge_due {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::HubLinks;
-use super::slow_transfer::{MIN_MOVE_COUNT, MIN_SILENCE_TIMEOUT, SlowTransfer};
+use super::slow_transfer::{MAX_TRIED_HUB_COUNT, MIN_SILENCE_TIMEOUT};
 use crate::leaf::outbox::Outbox;
 use crate::replica::{Replica, compute_backoff};
 use crate::{ConnectionId, Time};
@@ -73,6 +73,8 @@ impl Suspicion {
 impl HubLinks {
     pub(super) fn assess_hub(&self, replica: &Replica, usage: &HubUsage<'_>) -> Suspicion {
         let [connection, _] = self.get_connections();
+        // Any request or answer may be behind a slow frame.
+        let is_answer_expected = !self.slow_transfer.is_running(replica.now);
         Suspicion {
             is_silent: self.is_awaited_hub_silent(replica, usage)
                 || connection.is_some_and(|id| self.is_connection_silent(replica, usage, id)),
@@ -84,9 +86,9 @@ impl HubLinks {
                     .get_departure_time(replica.now, &link.hub.name)
                     .is_some_and(|time| link.start_time < time)
             }),
-            lacks_majority: usage.lacks_majority,
-            is_stalled: usage.is_stalled,
-            is_overdue: self.is_hub_slow(replica, usage),
+            lacks_majority: is_answer_expected && usage.lacks_majority,
+            is_stalled: is_answer_expected && usage.is_stalled,
+            is_overdue: is_answer_expected && self.is_hub_slow(replica, usage),
             is_hedge_due: self
                 .get_hedge_deadline(usage.outbox)
                 .is_some_and(|deadline| deadline <= replica.now),
@@ -101,7 +103,7 @@ impl HubLinks {
     ) -> bool {
         let exponent = self.silent_move_count.saturating_sub(1);
         let timeout = compute_backoff(replica.tuning.failover_timeout, exponent, Duration::MAX);
-        let timeout = match self.has_slow_transfer(replica.now) {
+        let timeout = match self.slow_transfer.is_running(replica.now) {
             true => timeout.max(MIN_SILENCE_TIMEOUT),
             false => timeout,
         };
@@ -138,7 +140,7 @@ impl HubLinks {
             Duration::MAX,
         );
         connection.get_silence(replica.now) >= timeout
-            && !self.has_slow_transfer(replica.now)
+            && !self.slow_transfer.is_running(replica.now)
             && (usage.outbox.is_overdue(replica.now, timeout)
                 || (usage.monitored_connection == id && usage.is_awaited))
     }
@@ -148,32 +150,29 @@ impl HubLinks {
         outbox.get_hedge_deadline(self.push_hedge.get_timeout()?)
     }
 
-    fn has_slow_transfer(&self, now: Time) -> bool {
-        (self.slow_transfer).is_some_and(|transfer| transfer.is_running(now))
-    }
-
-    /// Notes that a slow frame has advanced on the connection `id`, if that is one to the current hub.
-    pub(in crate::leaf) fn record_slow_frame(&mut self, now: Time, id: ConnectionId) {
+    /// Notes that a slow frame has advanced on the connection `id`, which may also be one of a hedged fetch.
+    pub(in crate::leaf) fn record_slow_frame(
+        &mut self,
+        replica: &Replica,
+        now: Time,
+        id: ConnectionId,
+    ) {
+        if let Some(connection) = replica.connections.get(&id) {
+            self.slow_transfer.record_slow_hub(now, &connection.name);
+        }
         if !self.get_connections().contains(&Some(id)) {
             return;
         }
-        match &mut self.slow_transfer {
-            Some(transfer) if transfer.is_running(now) => transfer.progress_time = now,
-            transfer => {
-                *transfer =
-                    (self.timeout_backoff_exponent >= MIN_MOVE_COUNT).then_some(SlowTransfer {
-                        start_time: now,
-                        progress_time: now,
-                    });
-            }
-        }
+        // With a timeout that has doubled this often, each further attempt would cost minutes.
+        let required_hub_count = match self.timeout_backoff_exponent as usize {
+            MAX_TRIED_HUB_COUNT.. => 1,
+            _ => self.order.len().min(MAX_TRIED_HUB_COUNT),
+        };
+        self.slow_transfer.record_progress(now, required_hub_count);
     }
 
-    /// Whether the current hub has left a push or a pull unanswered for too long, and no slow transfer explains it.
+    /// Whether the current hub has left a push or a pull unanswered for too long.
     fn is_hub_slow(&self, replica: &Replica, usage: &HubUsage<'_>) -> bool {
-        if self.has_slow_transfer(replica.now) {
-            return false;
-        }
         let tuning = &replica.tuning;
         let timeout = compute_backoff(
             tuning.failover_timeout,
