@@ -8,3 +8,5 @@
 | `accept-an-earlier-daemons-token` | The daemon also reports every edited file as unobserved, so the bug changed no answer that the checker asks for. `git status` was right in a run by hand too | The planted bug drops that list as well |
 
 CI now runs the script. A run reaches some bugs only by chance, so each gets up to ten seeds; `keep-a-failed-tip-as-passed` needed two. The run without a bug gets one.
+
+One run, whose binary was rebuilt meanwhile, left two trees mounted, and the script then spent an hour deleting files in them. It now deletes nothing in a mount.

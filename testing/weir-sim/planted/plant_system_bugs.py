@@ -7,6 +7,7 @@ passes, and each bug fails one of its checks.
 
 import argparse
 import json
+import subprocess
 import sys
 import tempfile
 import tomllib
@@ -23,11 +24,15 @@ CONCURRENT_RUN_COUNT = 6
 
 def count_violations(weir: Path, checker: Path, bug: Bug, seed: int) -> dict[str, int]:
     """Runs the history checker with `bug` enabled, and returns the count of each violated check."""
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+    directory = tempfile.mkdtemp()
+    try:
         options = [f"--weir={weir}", f"--directory={directory}", "--round-count=0"]
         options += ["--shared-leaf", f"--warm-up-seconds={LOAD_SECONDS}", "--leaf-count=1"]
         options += ["--worktree-count=1", "--commits-per-minute=60", f"--seed={seed}"]
         run = run_with_bug(bug.name, [checker, "local", *options])
+    finally:
+        # A deletion inside a mount that the checker has left would wait for its deleted leaf.
+        subprocess.run(["rm", "-rf", "--one-file-system", directory], check=False)
     if not run.stdout:
         sys.exit(f"{bug.name}: the checker exited with status {run.returncode}:\n{run.stderr}")
     return {name: entry["count"] for name, entry in json.loads(run.stdout)["violations"].items()}
