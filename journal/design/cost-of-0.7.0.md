@@ -39,3 +39,6 @@ weir-bench fleet local --shared --machines 6 --hubs 5 --duration 45 --warm-up 20
 | Pushes a second, of 32,000 offered | 15,400, 16,200, 18,200 | 18,800, 19,300, 14,400 |
 
 No run had a failure or a wrong answer. No difference exceeds the spread of the runs, which is about 20%.
+
+The fleet's command with `--duration 60` was repeated for 5ff95518 and f76713af, which adds the count of a slow frame's bytes and the checks of a store's links. The handoff's p50 was 207, 194 and 152 ms before, and 184, 148 and 108 after.
+That host was contended, more so during two of the earlier build's runs, so this shows no cost and claims no gain.

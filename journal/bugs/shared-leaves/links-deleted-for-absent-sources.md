@@ -18,3 +18,6 @@
 **Cost.** One descriptor per leaf, and a few `stat` calls per open and per writing command. Not timed. After `rm -rf` of a `--no-git` leaf that had links in an outer repository, a `clone` to that path fails until they are restored or deleted, even if a daemon had pushed the commits.
 
 **Tests.** `command_that_outlasts_a_clean_keeps_the_links`, `command_that_starts_during_a_clean_keeps_the_links` and `clone_keeps_the_links_of_a_leaf_that_a_clean_has_deleted_whole` in `crates/weir/tests/e2e/git_directory/deletion.rs`. 15 trials of commands beside a real clean lost nothing, but neither did they before the fix.
+
+**A regression of this fix,** found by CI. After another program had renamed a copy over the first log file, the store continued in the copy, but the check still compared the old file. The daemon then failed every commit without hubs.
+A copy in the directory that the process opened now counts as the same log. Test: `daemon_commits_without_hubs_after_it_has_reopened_a_replaced_log_file`.

@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use weir_node::{LEAF_CONFIG_FILE, LEAF_STORE_DIRECTORY, locate_leaf_store};
 use weir_os::files::allow_absence;
 
@@ -22,21 +23,39 @@ const FIRST_SEGMENT: u32 = 1;
 const SPARE_PREFIX_BYTES: u64 = 4096;
 
 /// The first log file of a leaf's store, as this process has opened it.
-pub(super) struct OpenLog(File);
+pub(super) struct OpenLog {
+    directory: File,
+    file: Mutex<File>,
+}
 
 impl OpenLog {
     /// Returns `None` if the leaf in `leaf_directory` has no log.
     pub(super) fn open(leaf_directory: &Path) -> ApiResult<Option<Self>> {
-        let path = get_log_path(&locate_leaf_store(leaf_directory), FIRST_SEGMENT);
+        let store_directory = locate_leaf_store(leaf_directory);
+        let path = get_log_path(&store_directory, FIRST_SEGMENT);
+        let directory = allow_absence(File::open(&store_directory)).with_path(&store_directory)?;
         let file = allow_absence(File::open(&path)).with_path(&path)?;
-        Ok(file.map(Self))
+        Ok(directory.zip(file).map(|(directory, file)| Self {
+            directory,
+            file: Mutex::new(file),
+        }))
     }
 
     /// Whether `store_directory` has this file.
     pub(super) fn is_in(&self, store_directory: &Path) -> io::Result<bool> {
-        let identity = FileIdentity::from(self.0.metadata()?);
+        let mut file = self.file.lock();
         let path = get_log_path(store_directory, FIRST_SEGMENT);
-        Ok(read_identity(&path)? == Some(identity))
+        let Some(identity) = read_identity(&path)? else {
+            return Ok(false);
+        };
+        // The store continues in a copy that another program has renamed over the file. A restored leaf has another directory.
+        if identity != FileIdentity::from(file.metadata()?)
+            && let Some(copy) = allow_absence(File::open(&path))?
+            && read_identity(store_directory)? == Some(self.directory.metadata()?.into())
+        {
+            *file = copy;
+        }
+        Ok(identity == FileIdentity::from(file.metadata()?))
     }
 }
 
