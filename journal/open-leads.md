@@ -12,6 +12,7 @@ The [known issues](../README.md#known-issues) are the open bugs that have a test
 | Mounts | A nested tree's server that stalls through a whole restart of the outer one may attach with dead state |
 | git | On ext4 without a journal, a power loss can leave `.git` broken, or with a stale `MERGE_HEAD`, and `weir status` does not repair it. That file system cross-links inodes itself. Seen, also on 0.6.0 |
 | Ledgers | Exports, backups and the resolution of names do not fail on a leaf whose hub has lost a ledger's page. The list of tags does, and has no test |
+| Leaves | Once, a store continued in a copy that had been renamed over its log, [without reopening the leaf](bugs/shared-leaves/links-deleted-for-absent-sources.md). If so, a frame between the copy and the rename could go unnoticed |
 
 ## Could be a failure or a stall
 

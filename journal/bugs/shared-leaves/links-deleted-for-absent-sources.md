@@ -19,5 +19,6 @@
 
 **Tests.** `command_that_outlasts_a_clean_keeps_the_links`, `command_that_starts_during_a_clean_keeps_the_links` and `clone_keeps_the_links_of_a_leaf_that_a_clean_has_deleted_whole` in `crates/weir/tests/e2e/git_directory/deletion.rs`. 15 trials of commands beside a real clean lost nothing, but neither did they before the fix.
 
-**A regression of this fix,** found by CI. After another program had renamed a copy over the first log file, the store continued in the copy, but the check still compared the old file. The daemon then failed every commit without hubs.
-A copy in the directory that the process opened now counts as the same log. Test: `daemon_commits_without_hubs_after_it_has_reopened_a_replaced_log_file`.
+**A regression of this fix,** seen once in CI, in `commit_is_not_reported_durable_in_a_log_file_that_was_replaced`. After a copy had been renamed over the first log file, a commit was stored, and then failed this check, which still compared the old file.
+Usually the store notices the copy, and the daemon opens the whole leaf again; a first test of that passed without any change, and was dropped. How the store came to continue in the copy without that is not known.
+A copy in the directory that the process opened now counts as the same log. Test: `copy_in_the_open_directory_is_the_same_log`.

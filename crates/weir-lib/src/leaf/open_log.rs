@@ -127,3 +127,28 @@ pub(super) fn parse_segment(name: &OsStr) -> Option<u32> {
 fn read_identity(path: &Path) -> io::Result<Option<FileIdentity>> {
     Ok(allow_absence(path.metadata())?.map(FileIdentity::from))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_in_the_open_directory_is_the_same_log() {
+        let leaf = tempfile::tempdir().unwrap();
+        let (store, copy) = (locate_leaf_store(leaf.path()), leaf.path().join("copy"));
+        let create_log = |directory: &Path| {
+            fs::create_dir_all(directory).unwrap();
+            fs::write(&copy, "log").unwrap();
+            fs::rename(&copy, get_log_path(directory, FIRST_SEGMENT)).unwrap();
+        };
+        create_log(&store);
+        let log = OpenLog::open(leaf.path()).unwrap().unwrap();
+        create_log(&store);
+        assert!(log.is_in(&store).unwrap());
+
+        fs::remove_dir_all(&store).unwrap();
+        assert!(!log.is_in(&store).unwrap());
+        create_log(&store);
+        assert!(!log.is_in(&store).unwrap());
+    }
+}

@@ -268,21 +268,3 @@ fn command_of_root_keeps_the_encrypted_token_of_the_owner() {
     pull_as("root");
     assert_eq!(agent.read_file(path), expected);
 }
-
-#[test]
-fn daemon_commits_without_hubs_after_it_has_reopened_a_replaced_log_file() {
-    let cluster = Cluster::start(2);
-    let agent = cluster.clone_agent("agent", &[]);
-    push_change(&agent, "first");
-    cluster.stop();
-    let path = agent.directory.join(".weir/store/0000000001.log");
-    let copy_path = cluster.get_root().join("copy");
-    fs::copy(&path, &copy_path).unwrap();
-    fs::rename(copy_path, path).unwrap();
-    let mut attempt_count = 0;
-    crate::support::wait_until("a commit succeeds", || {
-        attempt_count += 1;
-        agent.write_file("file", format!("attempt {attempt_count}"));
-        agent.run(&["commit", "-m", "Next"]).exit_status == Some(0)
-    });
-}
