@@ -4,6 +4,9 @@
 //! Each is a file of its own, so concurrent commands need no lock.
 
 use std::collections::BTreeSet;
+use std::fs::DirEntry;
+use std::io;
+use std::path::Path;
 
 use weir_format::Id;
 use weir_lib::ApiResult;
@@ -13,7 +16,6 @@ use weir_sync::{AdminChange, Membership, Removal, Token};
 
 use super::directory::{ClusterDirectory, is_present};
 use super::reconfiguration_plan::make_removal;
-use super::store_copy::list_files;
 
 /// Its files are named by the hashes of the tokens.
 const TOKEN_DIRECTORY: &str = "revoked-tokens";
@@ -48,7 +50,18 @@ fn list_names(cluster: &ClusterDirectory, directory_name: &str) -> ApiResult<Vec
     if !is_present(&directory)? {
         return Ok(Vec::new());
     }
-    Ok(list_files(&directory)?.into_keys().collect())
+    read_names(&directory)
+}
+
+/// Reads no entry's metadata, since a concurrent command renames its temporary file.
+fn read_names(directory: &Path) -> ApiResult<Vec<String>> {
+    let read_all = || -> io::Result<Vec<String>> {
+        let to_name = |entry: DirEntry| entry.file_name().to_string_lossy().into_owned();
+        (directory.read_dir()?.map(|entry| entry.map(to_name))).collect()
+    };
+    let mut names = read_all().with_operation(|| format!("list {}", directory.display()))?;
+    names.sort();
+    Ok(names)
 }
 
 /// Records that the token with `hash` is revoked.
@@ -159,4 +172,25 @@ pub(super) fn record_lost_hub(cluster: &ClusterDirectory, name: &str) -> ApiResu
 /// Returns the names that [`record_lost_hub`] has recorded.
 pub(super) fn list_lost_hubs(cluster: &ClusterDirectory) -> ApiResult<Vec<String>> {
     list_names(cluster, HUB_DIRECTORY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_listed_while_another_command_writes_records() {
+        let directory = tempfile::tempdir().unwrap();
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for index in 0..300 {
+                    write_private_file(&directory.path().join(index.to_string()), b"").unwrap();
+                }
+            });
+            while !writer.is_finished() {
+                read_names(directory.path()).unwrap();
+            }
+        });
+        assert_eq!(read_names(directory.path()).unwrap().len(), 300);
+    }
 }
